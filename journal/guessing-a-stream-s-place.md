@@ -16,4 +16,4 @@
 | A state with a deque of tensors | The resume raised. | Any two states can be compared. |
 | A dataset that `on_train_epoch_start` sets up | The resume raised. | A batch can be read before that hook. |
 
-**The decision.** All of that commit's work on loaders and streams was undone, since its guesses were worse than the bugs. Those are open again. The adapter does not infer a stream's habits from how its state changes. `tests/trainers/test_lightning_loaders.py` has the seven programs, and another attempt must keep them exact.
+**The decision.** All of that commit's work on loaders and streams was undone, since its guesses were worse than the bugs. Those are open again. The adapter does not infer a stream's habits from how its state changes. `tests/trainers/test_lightning_loaders.py` has the seven programs, and another attempt must keep them exact. [A later fix](bugs/lightning-stream-repeats-its-last-fetch.md) does, by comparing with what the saved job saw.

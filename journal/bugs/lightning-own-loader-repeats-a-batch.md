@@ -6,7 +6,7 @@ An independent tester found this.
 
 **Cause.** Its state lags by one batch, which Lightning's fetch ahead makes up for. The checkpoint had the state from before that fetch.
 
-**Fix.** Only torchdata's loaders get the earlier state. Such a stream inside a `StatefulDataLoader` still repeats its last item, which stays open. Its state looks like that of a stream that counts first, and the later state would cost that one a batch.
+**Fix.** Only torchdata's loaders get the earlier state. Such a stream inside a `StatefulDataLoader` needed [a fix of its own](lightning-stream-repeats-its-last-fetch.md).
 
 **Test.** `test_a_loader_s_own_state_is_saved_as_lightning_takes_it` in `tests/trainers/test_lightning_differential.py`.
 

@@ -2,7 +2,7 @@
 
 An independent tester and a developer found this. It is open.
 
-**How it shows.** After a resume from a `ModelCheckpoint` at an epoch's end, a stream that goes on across epochs under `limit_train_batches` begins again. After a resume from a snapshot or a last batch, a stream that keeps a loaded position for its next `iter` goes on where it should begin again, or gives a whole epoch no batch.
+**How it shows.** After a resume from a `ModelCheckpoint` at an epoch's end, a stream that goes on across epochs under `limit_train_batches` begins again. After a resume from a snapshot or a last batch, a stream that keeps a loaded position for its next `iter` goes on where it should begin again, or gives a whole epoch no batch. The latter is [fixed for streams without a length](lightning-stream-repeats-its-last-fetch.md).
 
 **Cause.** A state does not say what a stream does at its next pass. To load it is wrong for one kind, and to drop it is wrong for the other.
 

@@ -302,8 +302,13 @@ def test_a_loader_s_own_state_is_saved_as_lightning_takes_it(job):
     assert resumed == unbroken
 
 
-@open_bug("A state does not say whether it counts the batch that was given last.")
-@pytest.mark.parametrize("loader", ["own that counts first", "stream that counts afterwards"])
+@pytest.mark.parametrize(
+    "loader",
+    [
+        pytest.param("own that counts first", marks=open_bug("Its state counts the batch that was fetched ahead.")),
+        "stream that counts afterwards",
+    ],
+)
 def test_a_stream_may_count_before_or_after_it_yields(job, loader):
     resumed, unbroken = job(read_in_parts, loader, None, [2])
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")

@@ -225,7 +225,7 @@ def test_a_reloaded_stream_of_hugging_face_is_whole(job):
     [
         pytest.param(("Hugging Face in an own loader", "snapshot", [4], {}), marks=open_bug("The state lasts.")),
         pytest.param(("Hugging Face with epochs", "batch", [6], {}), marks=open_bug("The stream is at epoch 0.")),
-        pytest.param(("stays at its end", "snapshot", [4], {}), marks=open_bug("The next pass begins at its end.")),
+        ("stays at its end", "snapshot", [4], {}),
         pytest.param(("sized", "epoch", [4], {"max_steps": 99}), marks=open_bug("The ended epoch gets a batch.")),
     ],
 )

@@ -43,7 +43,11 @@ def note_place(trainer: Any, checkpoint: dict[str, Any]) -> None:
     if resume := _pending(trainer):
         states, checkpoint[ORDER] = resume.states, resume.order
     elif isinstance(fetcher := trainer.fit_loop._data_fetcher, Fetcher):
-        states, checkpoint[ORDER] = fetcher.states(), fetcher.order()
+        counts = trainer.fit_loop.epoch_loop.batch_progress.current
+        # A batch should come again if an exception has cut it short, and may if it is the only one of its pass.
+        may_come_again = counts.processed < counts.ready or (fetcher.done and counts.ready == 1)
+        marks = {} if may_come_again else fetcher.last_fetch()
+        states, checkpoint[ORDER] = fetcher.states(), fetcher.order() | Order(last_fetch=marks)
     else:
         return
     if states and "loops" in checkpoint:
@@ -87,7 +91,7 @@ def skip_nothing(trainer: Any) -> None:
     vars(trainer.fit_loop.epoch_loop).pop("on_run_start", None)
 
 
-def go_on(trainer: Any, is_between_epochs: bool) -> None:
+def go_on(trainer: Any, is_between_epochs: bool, order: Order) -> None:
     """If an epoch is to begin, have the loops begin it as they do after any other.
 
     After a last batch they would neither count it nor call its hooks, and with `max_steps` take it for half done.
@@ -111,6 +115,8 @@ def go_on(trainer: Any, is_between_epochs: bool) -> None:
             loop._combined_loader._load_state_dicts(ended)
         else:
             resume.load_datasets(loop._combined_loader)
+    if isinstance(loop._data_fetcher, Fetcher):
+        loop._data_fetcher.follow_pass(order)
     for each in loop, batches, batches.val_loop:
         each.on_iteration_done()
     loop._resuming_from_checkpoint = True  # Lightning then begins no second pass.
@@ -151,6 +157,7 @@ class _Resume:
                 iter(fetcher)
             elif loop.batch_progress.is_last_batch:
                 self._end_pass(fetcher.combined_loader)
+                fetcher.follow_pass(self.order)
                 fetcher.done = True
             else:
                 fetcher.begin_again(self.order, trained, self._load(fetcher.combined_loader))

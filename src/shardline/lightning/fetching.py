@@ -10,6 +10,7 @@ from lightning.pytorch.utilities.combined_loader import _SUPPORTED_MODES, _MaxSi
 from torch.utils.data import IterableDataset
 
 from shardline.lightning.draws import Draws, Generators
+from shardline.lightning.marks import Marks, marks_of
 
 
 class Order(TypedDict, total=False):
@@ -21,6 +22,8 @@ class Order(TypedDict, total=False):
     """Of the loaders' own generators, which go on into the next pass."""
     had_workers: list[bool]
     """A loader draws no seed for workers that it has kept from its last pass."""
+    last_fetch: Marks
+    """Of the fetch that handed out the last trained batch."""
 
 
 class Fetcher(_PrefetchDataFetcher):
@@ -33,13 +36,17 @@ class Fetcher(_PrefetchDataFetcher):
         self._order = Order()
         self._states: dict[int, Any] = {}
         """The states of torchdata's loaders before they gave the batch that has been fetched ahead."""
+        self._given: Any = None
+        """The batch that was handed out last, if a loader with a state is read ahead."""
+        self._saved_fetch = Marks()
+        self._may_be_in_saved_pass = False
 
     @property
     def generators(self) -> Generators:
         return Generators(self.combined_loader.flattened)
 
     def __iter__(self) -> "Fetcher":
-        combined = self.combined_loader
+        combined, self._given = self.combined_loader, None
         if self.waits:  # The length is asked of this iterator.
             combined._iterator = _SUPPORTED_MODES[combined._mode]["iterator"](combined.flattened, combined.limits)
         else:
@@ -54,12 +61,50 @@ class Fetcher(_PrefetchDataFetcher):
         return self
 
     def __next__(self) -> Any:
+        """A stream that counts a batch after its `yield` resumes with the saved job's last fetch, which is left out."""
+        if self.iterator is None:  # Lightning has entered the ended epoch again, and no pass has begun yet.
+            return self._fetch()
+        saved, self._saved_fetch = self._saved_fetch, Marks()
+        may_be_in_saved_pass, self._may_be_in_saved_pass = self._may_be_in_saved_pass, False
+        try:
+            batch = self._fetch()
+            if saved and saved.items() & self.last_fetch().items():
+                self.fetched -= 1
+                return self._fetch()
+            return batch
+        except StopIteration:
+            if not may_be_in_saved_pass:
+                raise
+        return iter(self)._fetch()
+
+    def _fetch(self) -> Any:
+        self._given = None
         asked = self._stateful() if self.batches else []  # A stream may have no state before its first batch.
         self._states = {number: _state_of(each) for number, each in enumerate(asked) if is_torchdata_s(each)}
         if "at_first_batch" in self._order:
-            return super().__next__()
-        with self.generators.watched() as self._order["at_first_batch"]:
-            return super().__next__()
+            batch = super().__next__()
+        else:
+            with self.generators.watched() as self._order["at_first_batch"]:
+                batch = super().__next__()
+        self._given = batch[0] if asked else None
+        return batch
+
+    def last_fetch(self) -> Marks:
+        """Batches tell a fetch though a state counts its loads, and states tell it though batches are random."""
+        if self._given is None:
+            return Marks()
+        if not self.batches:
+            return marks_of({"end": ([self._given], [])})
+        if not self._states:
+            return Marks()
+        before = [_of_streams(each) for each in self._states.values()]
+        after = [_of_streams(self._stateful()[number].state_dict()) for number in self._states]
+        return marks_of({"batches": (self._given, self.batches[0][0]), "states": (before, after)})
+
+    def follow_pass(self, order: Order) -> None:
+        """Note that a new epoch is due, while the loaded states may still be in the pass that had this order."""
+        self._saved_fetch = {name: mark for name, mark in order.get("last_fetch", {}).items() if name == "end"}
+        self._may_be_in_saved_pass = self.length is None
 
     def order(self) -> Order:
         generators = self.generators
@@ -82,9 +127,10 @@ class Fetcher(_PrefetchDataFetcher):
             generators.set({name: first[name] for name in first if skipped or name not in generators.own})
             self._skip_in_plain_loaders(trained - skipped)
             self._fetch_ahead()
-        count = sum(1 for _ in itertools.islice(iter(self.__next__, None), skipped))
+        count = sum(1 for _ in itertools.islice(iter(self._fetch, None), skipped))
         self.fetched -= count  # Lightning adds them by itself.
         self._order |= order
+        self._saved_fetch = order.get("last_fetch", {}) if has_states else {}
 
     def end_resumed_pass(self) -> None:
         for loader in self._stateful() if self.has_loaded_states else []:
@@ -112,7 +158,7 @@ class Fetcher(_PrefetchDataFetcher):
     def _fetch_ahead(self) -> None:
         """Without a length, only that tells which batch is the last."""
         if self.length is None:
-            self.batches: list[Any] = list(itertools.islice(iter(self.__next__, None), 1))
+            self.batches: list[Any] = list(itertools.islice(iter(self._fetch, None), 1))
 
 
 def _keeps_workers(loader: Any) -> bool:
@@ -129,6 +175,14 @@ def _forget_lasting_state(loader: Any) -> None:
     if is_torchdata_s(loader) and type(loader.dataset).__module__ == "datasets.iterable_dataset":
         loader.dataset.load_state_dict(None)
         loader._iterator, loader._initial_iter_for_state_dict, loader.next_iter_state = None, False, None
+
+
+def _of_streams(state: Any) -> Any:
+    """Leave out the counts of torchdata's own, which go up for a repeated batch too."""
+    if not isinstance(state, dict):  # A subclass may return anything.
+        return None
+    readers = state["_snapshot"]["_worker_snapshots"].values() if "_snapshot" in state else [state]
+    return [(each.get("dataset_state"), each.get("fetcher_state")) for each in readers]
 
 
 def _state_of(loader: Any) -> Any:

@@ -240,7 +240,7 @@ class SavesToShardline(Strategy):
         trainer = self.lightning_module.trainer
         if self.skip_batches or BETWEEN_EPOCHS in checkpoint:
             find_place(trainer, checkpoint)
-            self._go_on = partial(go_on, trainer, BETWEEN_EPOCHS in checkpoint)
+            self._go_on = partial(go_on, trainer, BETWEEN_EPOCHS in checkpoint, checkpoint.get(ORDER, {}))
         else:
             self._go_on = partial(accumulate_as_before, trainer)
 

@@ -1,0 +1,140 @@
+"""Streams whose states lag behind their batches, or have what a hook sets, and others that only look like them."""
+
+import contextlib
+
+import pytest
+import torch
+from lightning.pytorch.callbacks import ModelCheckpoint
+from open_bugs import demand, open_bug
+from torch.utils.data import IterableDataset
+from torchdata.stateful_dataloader import StatefulDataLoader
+
+from shardline.lightning import LATEST
+from trainers import lightning_parts
+from trainers.lightning_parts import Death, Net, make_trainer
+
+job, parent_of_jobs = lightning_parts.job, lightning_parts.parent_of_jobs
+
+
+class Lagging(IterableDataset):
+    """Its state names the row that it gave last."""
+
+    first = place = 0
+
+    def __init__(self, rows=range(4)):
+        self.rows = rows
+
+    def __iter__(self):
+        first, self.first = self.first, 0
+        for place in range(first, len(self.rows)):
+            self.place = place
+            yield torch.tensor([self.rows[place]])
+
+    def state_dict(self):
+        return {"place": self.place}
+
+    def load_state_dict(self, state):
+        self.first = state["place"]
+
+
+class Exact(Lagging):
+    def state_dict(self):
+        return {"place": self.place + 1}
+
+
+class Noisy(Lagging):
+    def __iter__(self):
+        (noise := torch.Generator()).seed()
+        for row in super().__iter__():
+            yield row + torch.rand(1, generator=noise, dtype=torch.float64) / 2
+
+
+class CountsPasses(Lagging):
+    passes = 0
+
+    def __iter__(self):
+        self.passes += 1
+        yield from super().__iter__()
+
+    def state_dict(self):
+        return super().state_dict() | {"passes": self.passes}
+
+    def load_state_dict(self, state):
+        self.first, self.passes = state["place"], state["passes"]
+
+
+class Reading(Net):
+    def training_step(self, tokens):
+        return super().training_step(tokens.long())
+
+
+LOADERS = {
+    "own lagging": Lagging,
+    "own noisy": Noisy,
+    "lagging": lambda: StatefulDataLoader(Lagging(), None),
+    "lagging in a worker": lambda: StatefulDataLoader(Lagging(), None, num_workers=1),
+    "lagging with equal rows": lambda: StatefulDataLoader(Lagging([7] * 4), None),
+    "counts passes": lambda: StatefulDataLoader(CountsPasses(), None),
+    "noisy": lambda: StatefulDataLoader(Noisy(), None),
+    "equal rows": lambda: StatefulDataLoader(Exact([7] * 4), None),
+    "alternating rows": lambda: StatefulDataLoader(Exact([0, 1] * 2), None),
+    "one row": lambda: Lagging([7]),
+}
+SAVES = {
+    "batch": {"every_n_train_steps": 1},
+    "snapshot": {"every_n_train_steps": 99},
+    "epoch": {},
+    "exception": {"every_n_train_steps": 99, "save_on_exception": True},
+}
+
+
+def read(loader, saves, options, count=None, path=LATEST):
+    """Return the batches of a job that ends after that many."""
+    saver = ModelCheckpoint(f"top-{path}", **SAVES[saves])
+    deaths = [Death("on_train_batch_start", count + 1, "raise")] if count else []
+    ours = {"snapshot_every": 1 if saves == "snapshot" else None}
+    trainer = make_trainer(saver, *deaths, is_stock=not path, ours=ours, **{"max_epochs": 3} | options)
+    with contextlib.suppress(InterruptedError):
+        trainer.fit(model := Reading(), LOADERS[loader](), ckpt_path=path)
+    return model.batches
+
+
+def read_in_parts(job, loader, saves, counts, **options):
+    parts = [batch for count in (*counts, None) for batch in job(read, loader, saves, options, count)]
+    return parts, job(read, loader, saves, options, None, None)
+
+
+@pytest.mark.parametrize(
+    "loader", ["lagging in a worker", "lagging with equal rows", "counts passes", "noisy", "equal rows"]
+)
+def test_only_a_repeated_batch_is_left_out(job, loader):
+    resumed, unbroken = read_in_parts(job, loader, "batch", [2])
+    assert resumed == unbroken
+
+
+def test_a_lagging_stream_may_stop_at_every_batch(job):
+    resumed, unbroken = read_in_parts(job, "lagging", "snapshot", [1] * 5)
+    assert resumed == unbroken
+
+
+def test_a_batch_that_an_exception_has_cut_short_comes_again(job):
+    resumed, unbroken = read_in_parts(job, "lagging", "exception", [2])
+    assert resumed == unbroken
+
+
+@pytest.mark.parametrize("loader", ["own lagging", "lagging", "alternating rows"])
+@pytest.mark.parametrize(("saves", "options"), [("batch", {}), ("snapshot", {}), ("epoch", {"max_steps": 99})])
+def test_the_epoch_after_a_saved_last_batch_is_whole(job, loader, saves, options):
+    resumed, unbroken = read_in_parts(job, loader, saves, [4], **options)
+    assert resumed == unbroken
+
+
+def test_an_epoch_s_only_batch_may_begin_the_next(job):
+    resumed, unbroken = read_in_parts(job, "one row", "batch", [1])
+    assert resumed == unbroken
+
+
+@open_bug("A random batch and then the end may also be a new epoch of one batch.")
+def test_the_epoch_after_a_random_last_batch_is_whole(job):
+    resumed, unbroken = read_in_parts(job, "own noisy", "batch", [4])
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
