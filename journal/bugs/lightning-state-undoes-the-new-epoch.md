@@ -8,8 +8,8 @@ An independent tester found this.
 
 **Fix.** A state that is not torchdata's is loaded when training starts, as it used to be. A `StatefulDataLoader` hands its dataset the state when it makes an iterator. Without workers, that iterator is now made when training starts and used later, so there is no extra pass and no batch is read before `on_train_epoch_start`.
 
-**Still open.** A stream with a length gets its state after the hook. It must be read to its end once. Before the hook that could raise, and after a hook that resets its position it would cost a batch. [Ending every pass before the hook](../guessing-a-stream-s-place.md) failed.
+A stream with a length needed [a fix of its own](lightning-sized-stream-undoes-the-new-epoch.md).
 
-**Test.** `test_a_loader_s_own_state_does_not_undo_the_new_epoch` and `test_a_dataset_keeps_the_epoch_that_a_hook_gave_it` in `tests/trainers/test_lightning_differential.py`. The test after the latter is expected to fail.
+**Test.** `test_a_loader_s_own_state_does_not_undo_the_new_epoch` and `test_a_dataset_keeps_the_epoch_that_a_hook_gave_it` in `tests/trainers/test_lightning_differential.py`.
 
 **Cost.** None is known.

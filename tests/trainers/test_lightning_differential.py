@@ -361,7 +361,6 @@ def test_a_dataset_keeps_the_epoch_that_a_hook_gave_it(job, kind):
     assert resumed == unbroken
 
 
-@open_bug("Such a stream gets its state after on_train_epoch_start.")
 def test_a_stream_with_a_length_keeps_the_epoch_that_a_hook_gave_it(job):
     resumed, unbroken = job(read_with_a_stop_after_an_epoch, SizedStreamOfAnEpoch, {"ours": {"snapshot_every": 99}})
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")

@@ -63,7 +63,44 @@ class CountsPasses(Lagging):
         self.first, self.passes = state["place"], state["passes"]
 
 
+class Sized(Exact):
+    def __len__(self):
+        return 4
+
+    def begin_epoch(self, epoch):
+        self.rows = range(4 * epoch, 4 * epoch + 4)
+
+    def state_dict(self):
+        return super().state_dict() | {"rows": list(self.rows)}
+
+    def load_state_dict(self, state):
+        self.first, self.rows = state["place"], state["rows"]
+
+
+class ResetByHook(Sized):
+    def begin_epoch(self, epoch):
+        super().begin_epoch(epoch)
+        self.first = 0
+
+
+class OpenedByHook(Sized):
+    state_dict, load_state_dict = Exact.state_dict, Exact.load_state_dict
+
+
+class OpenedByHookWithEpoch(Sized):
+    def begin_epoch(self, epoch):
+        super().begin_epoch(epoch)
+        self.read = super().__iter__
+
+    def __iter__(self):
+        yield from self.read()
+
+
 class Reading(Net):
+    def on_train_epoch_start(self):
+        if isinstance(dataset := getattr(self.trainer.train_dataloader, "dataset", None), Sized):
+            dataset.begin_epoch(self.current_epoch)
+
     def training_step(self, tokens):
         return super().training_step(tokens.long())
 
@@ -79,6 +116,10 @@ LOADERS = {
     "equal rows": lambda: StatefulDataLoader(Exact([7] * 4), None),
     "alternating rows": lambda: StatefulDataLoader(Exact([0, 1] * 2), None),
     "one row": lambda: Lagging([7]),
+    "sized": lambda: StatefulDataLoader(Sized(), None),
+    "reset by a hook": lambda: StatefulDataLoader(ResetByHook(), None),
+    "opened by a hook": lambda: StatefulDataLoader(OpenedByHook(None), None),
+    "opened by a hook, with its epoch": lambda: StatefulDataLoader(OpenedByHookWithEpoch(), None),
 }
 SAVES = {
     "batch": {"every_n_train_steps": 1},
@@ -137,4 +178,17 @@ def test_an_epoch_s_only_batch_may_begin_the_next(job):
 @open_bug("A random batch and then the end may also be a new epoch of one batch.")
 def test_the_epoch_after_a_random_last_batch_is_whole(job):
     resumed, unbroken = read_in_parts(job, "own noisy", "batch", [4])
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
+@pytest.mark.parametrize("saves", ["batch", "snapshot"])
+@pytest.mark.parametrize("loader", ["sized", "reset by a hook", "opened by a hook"])
+def test_a_stream_with_a_length_keeps_what_a_hook_has_set(job, loader, saves):
+    resumed, unbroken = read_in_parts(job, loader, saves, [4])
+    assert resumed == unbroken
+
+
+@open_bug("A stream that cannot be read before the hook gets its state again after it.")
+def test_so_does_one_that_the_hook_must_open(job):
+    resumed, unbroken = read_in_parts(job, "opened by a hook, with its epoch", "snapshot", [4])
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")

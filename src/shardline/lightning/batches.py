@@ -139,7 +139,7 @@ class _Resume:
     is_between_epochs: bool
     is_left_to_data: bool
     _saved_passes: list[tuple[Any, Any]] = field(default_factory=list)
-    """The loaders whose datasets already have their states, each with the iterator that loaded it."""
+    """The loaders whose datasets already have their states, each with the iterator that loaded it, if still open."""
 
     def __call__(self, fetcher: Any) -> None:
         loop = self.trainer.fit_loop.epoch_loop
@@ -169,17 +169,24 @@ class _Resume:
     def load_datasets(self, combined: Any) -> None:
         """Give the datasets in this process their states, before the new epoch's hooks tell them something.
 
-        A stream with a length is left out. It has yet to be read to its end, and a hook may reset its position.
+        A stream with a length also ends its saved pass now, since a hook may reset its position.
         """
         if self._has_new_loaders():
             return
         loaders = (each for each in combined.flattened if isinstance(each, _Stateful))
         for loader, state in zip(loaders, self.states, strict=False):
-            is_here = is_torchdata_s(loader) and not loader.num_workers and isinstance(loader.dataset, _Stateful)
-            if is_here and not (isinstance(loader.dataset, IterableDataset) and sized_len(loader)):
+            if is_torchdata_s(loader) and not loader.num_workers and isinstance(loader.dataset, _Stateful):
                 loader.load_state_dict(state)
                 with Generators(combined.flattened).borrowed():
-                    self._saved_passes.append((loader, loader._get_iterator()))
+                    batches = loader._get_iterator()
+                    is_open_stream = isinstance(loader.dataset, IterableDataset) and not batches._finished
+                    if is_open_stream and batches._num_yielded == sized_len(loader):
+                        try:
+                            next(batches, None)
+                        except Exception:  # It needs the hooks first. `_end_pass` reads it again, and lets it raise.
+                            continue
+                        batches = None
+                    self._saved_passes.append((loader, batches))
 
     def _load(self, combined: Any) -> bool:
         """Load the states and return True, if any of them tells the place."""
@@ -187,7 +194,8 @@ class _Resume:
         if is_told := any(_tells_place(*pair) for pair in pairs):
             combined._load_state_dicts(self.states)
             for loader, batches in self._saved_passes:
-                loader._iterator, loader._initial_iter_for_state_dict, loader.next_iter_state = batches, True, None
+                loader._iterator, loader.next_iter_state = batches, None
+                loader._initial_iter_for_state_dict = batches is not None
             if isinstance(fetcher := self.trainer.fit_loop._data_fetcher, Fetcher):
                 fetcher.has_loaded_states = True
         return is_told
@@ -204,7 +212,7 @@ class _Resume:
             return
         loaders = (each for each in combined.flattened if isinstance(each, _Stateful))
         for loader, state in zip(loaders, self.states, strict=True):
-            if not state[_FINISHED]:
+            if not state[_FINISHED] and (loader, None) not in self._saved_passes:
                 batches = iter(loader)
                 is_at_end = getattr(batches, "_num_yielded", -1) == sized_len(loader)
                 if is_at_end or getattr(getattr(loader, "sampler", None), "next_yielded", None):
