@@ -332,8 +332,13 @@ def test_a_loader_s_own_state_is_saved_as_lightning_takes_it(job):
     assert resumed == unbroken
 
 
-@open_bug("A state does not say whether it counts the batch that was given last.")
-@pytest.mark.parametrize("loader", ["own that counts first", "stream that counts afterwards"])
+@pytest.mark.parametrize(
+    "loader",
+    [
+        pytest.param("own that counts first", marks=open_bug("Its state counts the batch that was fetched ahead.")),
+        "stream that counts afterwards",
+    ],
+)
 def test_a_stream_may_count_before_or_after_it_yields(job, loader):
     resumed, unbroken = job(read_in_parts, loader, None, [2])
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")
@@ -348,8 +353,11 @@ def read_with_four_stops(loader):
     return "nothing, since torchdata was sent past the end of the stream", read(loader, None, is_stock=True)
 
 
-@open_bug("A state says neither whether it counts the last batch, nor whether its pass has ended.")
-@pytest.mark.parametrize("loader", STREAMS)
+INEXACT = open_bug("A state says neither whether it counts the last batch, nor whether its pass has ended.")
+EXACT = "own that counts afterwards", "stream that counts afterwards"
+
+
+@pytest.mark.parametrize("loader", [pytest.param(each, marks=() if each in EXACT else INEXACT) for each in STREAMS])
 def test_such_a_stream_may_also_stop_four_times(job, loader):
     resumed, unbroken = job(read_with_four_stops, loader)
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")
@@ -402,7 +410,6 @@ def test_a_dataset_keeps_the_epoch_that_a_hook_gave_it(job, kind):
     assert resumed == unbroken
 
 
-@open_bug("Such a stream gets its state after on_train_epoch_start.")
 def test_a_stream_with_a_length_keeps_the_epoch_that_a_hook_gave_it(job):
     resumed, unbroken = job(read_with_a_stop_after_an_epoch, SizedStreamOfAnEpoch, {"ours": {"snapshot_every": 99}})
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")

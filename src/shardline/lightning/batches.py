@@ -43,7 +43,11 @@ def note_place(trainer: Any, checkpoint: dict[str, Any]) -> None:
     if resume := _pending(trainer):
         states, checkpoint[ORDER] = resume.states, resume.order
     elif isinstance(fetcher := trainer.fit_loop._data_fetcher, Fetcher):
-        states, checkpoint[ORDER] = fetcher.states(), fetcher.order()
+        counts = trainer.fit_loop.epoch_loop.batch_progress.current
+        # A batch should come again if an exception has cut it short, and may if it is the only one of its pass.
+        may_come_again = counts.processed < counts.ready or (fetcher.done and counts.ready == 1)
+        marks = {} if may_come_again else fetcher.last_fetch()
+        states, checkpoint[ORDER] = fetcher.states(), fetcher.order() | Order(last_fetch=marks)
     else:
         return
     if states and "loops" in checkpoint:
@@ -87,7 +91,7 @@ def skip_nothing(trainer: Any) -> None:
     vars(trainer.fit_loop.epoch_loop).pop("on_run_start", None)
 
 
-def go_on(trainer: Any, is_between_epochs: bool) -> None:
+def go_on(trainer: Any, is_between_epochs: bool, order: Order) -> None:
     """If an epoch is to begin, have the loops begin it as they do after any other.
 
     After a last batch they would neither count it nor call its hooks, and with `max_steps` take it for half done.
@@ -111,6 +115,8 @@ def go_on(trainer: Any, is_between_epochs: bool) -> None:
             loop._combined_loader._load_state_dicts(ended)
         else:
             resume.load_datasets(loop._combined_loader)
+    if isinstance(loop._data_fetcher, Fetcher):
+        loop._data_fetcher.follow_pass(order)
     for each in loop, batches, batches.val_loop:
         each.on_iteration_done()
     loop._resuming_from_checkpoint = True  # Lightning then begins no second pass.
@@ -133,7 +139,7 @@ class _Resume:
     is_between_epochs: bool
     is_left_to_data: bool
     _saved_passes: list[tuple[Any, Any]] = field(default_factory=list)
-    """The loaders whose datasets already have their states, each with the iterator that loaded it."""
+    """The loaders whose datasets already have their states, each with the iterator that loaded it, if still open."""
 
     def __call__(self, fetcher: Any) -> None:
         loop = self.trainer.fit_loop.epoch_loop
@@ -151,6 +157,7 @@ class _Resume:
                 iter(fetcher)
             elif loop.batch_progress.is_last_batch:
                 self._end_pass(fetcher.combined_loader)
+                fetcher.follow_pass(self.order)
                 fetcher.done = True
             else:
                 fetcher.begin_again(self.order, trained, self._load(fetcher.combined_loader))
@@ -162,17 +169,24 @@ class _Resume:
     def load_datasets(self, combined: Any) -> None:
         """Give the datasets in this process their states, before the new epoch's hooks tell them something.
 
-        A stream with a length is left out. It has yet to be read to its end, and a hook may reset its position.
+        A stream with a length also ends its saved pass now, since a hook may reset its position.
         """
         if self._has_new_loaders():
             return
         loaders = (each for each in combined.flattened if isinstance(each, _Stateful))
         for loader, state in zip(loaders, self.states, strict=False):
-            is_here = is_torchdata_s(loader) and not loader.num_workers and isinstance(loader.dataset, _Stateful)
-            if is_here and not (isinstance(loader.dataset, IterableDataset) and sized_len(loader)):
+            if is_torchdata_s(loader) and not loader.num_workers and isinstance(loader.dataset, _Stateful):
                 loader.load_state_dict(state)
                 with Generators(combined.flattened).borrowed():
-                    self._saved_passes.append((loader, loader._get_iterator()))
+                    batches = loader._get_iterator()
+                    is_open_stream = isinstance(loader.dataset, IterableDataset) and not batches._finished
+                    if is_open_stream and batches._num_yielded == sized_len(loader):
+                        try:
+                            next(batches, None)
+                        except Exception:  # It needs the hooks first. `_end_pass` reads it again, and lets it raise.
+                            continue
+                        batches = None
+                    self._saved_passes.append((loader, batches))
 
     def _load(self, combined: Any) -> bool:
         """Load the states and return True, if any of them tells the place."""
@@ -180,7 +194,8 @@ class _Resume:
         if is_told := any(_tells_place(*pair) for pair in pairs):
             combined._load_state_dicts(self.states)
             for loader, batches in self._saved_passes:
-                loader._iterator, loader._initial_iter_for_state_dict, loader.next_iter_state = batches, True, None
+                loader._iterator, loader.next_iter_state = batches, None
+                loader._initial_iter_for_state_dict = batches is not None
             if isinstance(fetcher := self.trainer.fit_loop._data_fetcher, Fetcher):
                 fetcher.has_loaded_states = True
         return is_told
@@ -197,7 +212,7 @@ class _Resume:
             return
         loaders = (each for each in combined.flattened if isinstance(each, _Stateful))
         for loader, state in zip(loaders, self.states, strict=True):
-            if not state[_FINISHED]:
+            if not state[_FINISHED] and (loader, None) not in self._saved_passes:
                 batches = iter(loader)
                 is_at_end = getattr(batches, "_num_yielded", -1) == sized_len(loader)
                 if is_at_end or getattr(getattr(loader, "sampler", None), "next_yielded", None):
