@@ -16,7 +16,7 @@ The history checker found it, in a folder.
 2. An agent of any launch of the run shows that its machine is up, once it has been in touch for 10 s of the wait.
 3. While a leader hears no host of the launch, and has asked them in vain, it adds the seconds in which it served a wait to `Launch.silent_seconds`. A call or an answer of any host voids the count at once, and the launch's next write clears it. A new leader still waits 10 s and asks the hosts itself before it gives them up.
 
-A leader may hear a host and die before it has cleared the count. The next one then goes on from that count, as if the call had been lost on its way. The gap is one write long, or lasts as long as the record cannot be changed, which is an outage. The hosts were still silent in each of the 60 seconds that were counted.
+A leader may hear a host and die before it has cleared the count. The next one then goes on from that count, as if the call had been lost on its way. The gap is one write long, or lasts as long as the record cannot be changed, which is an outage. [No new snapshot is staged in that gap](an-old-record-gives-a-new-snapshot-up.md), so the hosts were silent with this very snapshot in each second that was counted.
 
 **What failed.** The first guess was that the third cause was the only one, and the first change made the history run pause its faults until a restart had gone on. A second reader rejected that, since the store that failed the old run passed the new one unchanged. It was taken back.
 

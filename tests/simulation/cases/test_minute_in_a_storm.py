@@ -1,15 +1,18 @@
 """The minute for silent holders goes on under the next leader, and nobody waits it for agents known to be dead."""
 
 import asyncio
+import re
 
 import pytest
 from open_bugs import beside_a_control, demand
 
+from shardline.coordinator.records.store import Records
 from simulation.cases.test_epilog import kill_all
 from simulation.cases.test_given_up_too_soon import hold_beside_a_spare, lose_both_holders
 from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, restart, set_full, step_of, warnings_of
-from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
+from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, start
 from simulation.cluster import Shape
+from simulation.network import Listener
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 
@@ -42,6 +45,30 @@ def test_holders_that_have_called_an_earlier_leader_get_a_new_minute():
             await asyncio.sleep(6)
         set_full(cluster, False)
         assert await step_of(new, history, 60) == 2
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+def test_no_snapshot_is_held_while_the_record_has_an_earlier_silence_of_its_hosts():
+    async def script(cluster, history):
+        spare = cluster.hosts.pop()
+        job = start(cluster, history, [Action("save"), Action("snapshot"), Action("snapshot", 100), FOR_GOOD])
+        assert await outcomes(job, 2) == ["committed", "held"]
+        holders, cluster.hosts = cluster.hosts, [spare]
+        cut_off(cluster, holders)
+        change_leader(cluster)
+        assert await step_of(restart(cluster, history, read_only=True), history, 85) == 1
+        await asyncio.sleep(3)
+        for name in cluster.nodes:
+            cluster.kill(name)
+        await asyncio.sleep(5)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        await asyncio.sleep(50)
+        assert len(job.outcomes) == 2 * len(holders), "the next leader would give this snapshot only 10 s"
+        for name in cluster.nodes:
+            cluster.start(name)
+        assert (await outcomes(job, 3))[-1] == "held"
 
     play(script, Shape(domains=3, hosts=3))
 
@@ -82,6 +109,27 @@ def test_a_leader_that_records_a_new_agent_does_not_forget_that_the_unheard_had_
         new = Job(cluster, history, MODEL, Program([Action("restore")], 2, uses_all_hosts=True))
         assert await step_of(new, history, 15) == 1 and warnings_of(cluster, new)
 
+    play(script, Shape(domains=3, hosts=2))
+
+
+def test_an_agent_that_returns_to_its_port_with_a_memory_folder_is_not_taken_for_emptied(monkeypatch):
+    async def script(cluster, history):
+        job = start(cluster, history, [Action("save"), Action("snapshot"), Action("snapshot", 40), FOR_GOOD])
+        assert await outcomes(job, 2) == ["committed", "held"]
+        cluster.host_folders._keeps_files = True
+        for host in cluster.hosts:
+            cluster.kill(f"agent@{host}")
+            await asyncio.sleep(15)
+        assert (await outcomes(job, 3))[-1] == "held"
+        assert recorded[0] and not recorded[-1]
+
+    def note(self, run):
+        recorded.extend(each.dies_with_agents for each in run.launches if each.takes_snapshots)
+        return run_copy(self, run)
+
+    recorded, run_copy = [], Records._run_copy
+    monkeypatch.setattr(Records, "_run_copy", note)
+    monkeypatch.setattr("simulation.cluster.Listener", lambda at: Listener(re.sub(r"^(host\d+):.*", r"\1:7200", at)))
     play(script, Shape(domains=3, hosts=2))
 
 

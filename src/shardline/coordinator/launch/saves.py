@@ -241,6 +241,7 @@ class Saves:
         if not (record.takes_snapshots and membership.has_new_address) or self._context.records.fence.hindrance():
             return
         membership.has_new_address = False
+        await self.uploads.record_memory_folders()
         if not (addresses := membership.addresses()) <= (known := hosts.recorded(record)):
             addresses |= known if membership.digest is None else set()
             await self.ledger.update(lambda run: hosts.note(run, record.token, addresses, membership.members.values()))

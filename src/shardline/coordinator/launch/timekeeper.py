@@ -119,13 +119,17 @@ class Timekeeper:
         if not (is_due or self._is_record_refuted) or self._records.fence.hindrance():
             return
         if self._is_record_refuted:
-            await self._ledger.update(lambda run: hosts.set_silence(run, record.token, 0))
-            self._is_record_refuted = False
+            await self.clear_silence()
         elif self._search.is_in_vain(-math.inf, now):
             added, self._unrecorded_seconds = divmod(self._unrecorded_seconds, 1)
             seconds, self._is_recording = record.silent_seconds + int(added), True
             await self._ledger.update(lambda run: hosts.set_silence(run, record.token, seconds))
             self._is_recording = False
+
+    async def clear_silence(self) -> None:
+        if self._is_recording or self._ledger.record.silent_seconds:
+            await self._ledger.update(lambda run: hosts.set_silence(run, self._ledger.launch.token, 0))
+        self._is_record_refuted = False
 
     def has_waited(
         self, streak: Streak, now: float, is_restart: bool = False, others: Callable[[], Set[str]] = frozenset

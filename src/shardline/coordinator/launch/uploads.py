@@ -83,6 +83,13 @@ class Uploads:
         if self._may_be_drained or self._ledger.record.is_drained:
             await self._ledger.update(lambda run: hosts.set_drained(run, self._ledger.launch.token, False))
             self._may_be_drained = False
+        await self._timekeeper.clear_silence()
+        await self.record_memory_folders()
+
+    async def record_memory_folders(self) -> None:
+        """An agent may have come back with one, at its old address. Its death then no longer ends its copies."""
+        if self._ledger.record.dies_with_agents and not all(m.lacks_files for m in self._membership.members.values()):
+            await self._ledger.update(lambda run: hosts.note_memory_folder(run, self._ledger.launch.token))
 
     async def record_if_going_on(self) -> None:
         """A job that has outlived its agents must not need a write for its next snapshot: an outage may come."""

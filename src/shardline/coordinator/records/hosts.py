@@ -26,6 +26,11 @@ def note(run: Run, token: str, addresses: Set[str], members: Collection[LaunchMe
             launch.hosts = b""
 
 
+def note_memory_folder(run: Run, token: str) -> None:
+    if launch := rules.find_launch(run, token):
+        launch.dies_with_agents = False
+
+
 def set_drained(run: Run, token: str, is_drained: bool) -> None:
     if launch := rules.find_launch(run, token):
         launch.is_drained = is_drained
