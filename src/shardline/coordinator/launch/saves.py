@@ -131,7 +131,7 @@ class Saves:
         if not fenced or self.ledger.record.adopted:
             await self._advance_snapshots(stands_by())
             await self._record_new_hosts()
-            await self.uploads.record_if_drained()
+            await self.uploads.record_if_drained(self.missing.lost_snapshot)
         if not fenced:
             await self._record_going_back()
             await self.uploads.record_if_going_on()

@@ -20,7 +20,7 @@ from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.launch.succession import request_if_owed
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
-from shardline.format.records import Launch, Pin
+from shardline.format.records import Launch, Pin, Unsaved
 from shardline.limits import LOST_HOST_SECONDS, VANISHED_SECONDS
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
@@ -295,11 +295,17 @@ class LaunchState:
         A reader has ended only once all its workers have left, and the record may then forget it.
         """
         if self._is_record_behind(has_ended):
-            token, unsaved = self._id.token, self.saves.missing.unsaved() if has_ended else None
+            token, unsaved = self._id.token, self._unsaved(has_ended)
             await self.saves.ledger.update(lambda run: rules.set_ended(run, token, has_ended, unsaved))
 
+    def _unsaved(self, has_ended: bool) -> Unsaved | None:
+        if has_ended:
+            return self.saves.missing.unsaved()
+        record = self.saves.ledger.record
+        return record.unsaved if record.is_drained and record.unsaved and record.unsaved.reason else None
+
     def _is_record_behind(self, has_ended: bool) -> bool:
-        launch, unsaved = self._launch, self.saves.missing.unsaved() if has_ended else None
+        launch, unsaved = self._launch, self._unsaved(has_ended)
         is_writer = launch is not None and not launch.read_only and bool(launch.adopted or not self._why_fenced())
         is_certain = launch and (not has_ended or self._membership.have_all_left_for_good(launch.world_size))
         return bool(

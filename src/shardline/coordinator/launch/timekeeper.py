@@ -211,11 +211,13 @@ class Timekeeper:
 
     def has_failed_with_nothing_left(self, now: float) -> bool:
         """Whether no snapshot is left to commit, though a lost host may keep the launch from ending."""
-        record, membership = self._ledger.record, self._membership
+        record, membership, missing = self._ledger.record, self._membership, self._missing
         if not (0 < len(membership.departed) < record.world_size and self.is_the_last(record.committed_sequence)):
             return False
-        if self._missing.unsaved() or self._missing.may_hide_work(now) or self._are_two_unheard():
+        if self._ledger.uncommitted_snapshots() or missing.are_holders_unheard or missing.may_hide_work(now):
             return False
+        if self._are_two_unheard() and not (missing.lost_snapshot() and missing.is_nothing_left(now)):
+            return False  # unless a restart has gone on without them
         gone = map(membership.members.__getitem__, membership.departed)
         has_died = not all(each.has_closed or each.has_hung_up for each in gone)
         return has_died or bool(hosts.recorded(record) - membership.addresses(in_touch_at=now))

@@ -17,7 +17,7 @@ from shardline.coordinator.launch.snapshots import Schedule
 from shardline.coordinator.launch.timekeeper import Timekeeper
 from shardline.coordinator.records import hosts, rules
 from shardline.errors import UnavailableError
-from shardline.format.records import Checkpoint, Run, SaveId, SaveOutcome
+from shardline.format.records import Checkpoint, Run, SaveId, SaveOutcome, Unsaved
 from shardline.limits import (
     LOST_HOST_SECONDS,
     RESCUE_PATIENCE_SECONDS,
@@ -92,8 +92,8 @@ class Uploads:
         if all(map(membership.is_replaced, self._stopped_agents)) and not self._context.records.fence.hindrance():
             await self.admit_snapshot()
 
-    async def record_if_drained(self) -> None:
-        """Later leaders would otherwise wait a minute for a lost host, and warn of a snapshot that does not exist."""
+    async def record_if_drained(self, lost_snapshot: Callable[[], Unsaved | None]) -> None:
+        """Later leaders would otherwise wait a minute for a lost host, and not know which snapshot to warn of."""
 
         def is_due() -> bool:
             record = self._ledger.record
@@ -102,6 +102,7 @@ class Uploads:
         def rule(run: Run) -> None:
             if is_due():
                 self._set_drained(run)
+                hosts.set_unsaved(run, self._ledger.launch.token, lost_snapshot())
 
         if is_due() and not self._context.records.fence.hindrance():
             await self._ledger.update(rule)

@@ -5,7 +5,7 @@ from collections.abc import Collection, Set
 from functools import lru_cache
 
 from shardline.coordinator.records import rules
-from shardline.format.records import Launch, Run
+from shardline.format.records import Launch, Run, Unsaved
 from shardline.protocol.coordinator_api import LaunchMember
 
 
@@ -29,6 +29,11 @@ def note(run: Run, token: str, addresses: Set[str], members: Collection[LaunchMe
 def set_drained(run: Run, token: str, is_drained: bool) -> None:
     if launch := rules.find_launch(run, token):
         launch.is_drained = is_drained
+
+
+def set_unsaved(run: Run, token: str, unsaved: Unsaved | None) -> None:
+    if launch := rules.find_launch(run, token):
+        launch.unsaved = unsaved
 
 
 def set_silence(run: Run, token: str, seconds: int) -> None:
