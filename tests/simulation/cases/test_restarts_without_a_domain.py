@@ -9,10 +9,10 @@ from shardline.protocol.node_api import PutFragment
 from simulation.cases.test_from_memory import start
 from simulation.cases.test_late_commits import delay_uploads
 from simulation.cases.test_outages import step_of
-from simulation.cases.test_snapshots import FOR_GOOD, outcomes
+from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Shape
 from simulation.faults import next_message
-from simulation.programs import Action
+from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 from simulation.stories import Story
 
@@ -59,3 +59,24 @@ def test_a_commit_waits_for_a_lost_node_only_if_it_holds_up_no_rescue(is_lost, m
         assert await step_of(restart, history, 15) == (2 if is_lost else 3)
 
     play(script, SHAPE)
+
+
+def test_another_run_s_commits_do_not_begin_the_wait_for_a_lost_host_anew():
+    async def script(cluster, history):
+        actions = [Action("save"), Action("snapshot"), Action("snapshot", 2), FOR_GOOD]
+        job = Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True))
+        assert await outcomes(job, 2) == ["committed", "held"]
+        cluster.network.cuts.append(({lost := cluster.hosts.pop()}, set(cluster.hosts)))
+        cluster.power_off("server0")
+        for number in range(4):
+            Job(cluster, history, MODEL._replace(run=f"busy{number}"), Program([Action("save", number / 3)] * 99, 1))
+        await asyncio.sleep(3)
+        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.3))
+        cluster.power_off(lost)
+        job.kill()
+        new = Job(cluster, history, MODEL, Program([Action("restore")], 1))
+        assert await new.changed.until(lambda: new.is_over, 45) and history.restores[-1].version.step == 2
+        rescued_at = max(each.time for each in history.commits if each.launch is job.launch)
+        assert cluster.loop.now - rescued_at < 7
+
+    play(script, Shape(domains=3, hosts=2))

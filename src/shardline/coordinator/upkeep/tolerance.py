@@ -9,7 +9,7 @@ from shardline.coordinator.nodes.fragment_map import FragmentMap
 from shardline.coordinator.nodes.health import NodeState, count_domains
 from shardline.coordinator.nodes.manifests import MappedManifests
 from shardline.coordinator.nodes.registry import NodeRegistry, ask
-from shardline.coordinator.records import retention
+from shardline.coordinator.records import retention, rules
 from shardline.coordinator.records.store import Records
 from shardline.coordinator.status.activity import describe_checkpoint
 from shardline.errors import ShardlineError
@@ -45,10 +45,15 @@ class Tolerances:
             await asyncio.sleep(NODE_POLL_SECONDS)
             before, saves = saves, [save for save, _ in self._manifest_store.checkpoints()][::-1]
             if saves != before:
-                self._counts = {save: self._counts[save] for save in saves if save in self._counts}
+                self._forget_dead()
                 self._manifest_store.forget_dead()
             known = self._known(saves)
             await run_all((self._count(save) for save in saves if save not in known), _AT_ONCE)
+
+    def _forget_dead(self) -> None:
+        """During a commit, neither the new checkpoint nor the one that it retires may seem unreadable."""
+        live = (SaveId(run.name, serial) for run in self._records.runs.values() for serial in rules.live_serials(run))
+        self._counts = {save: self._counts[save] for save in live if save in self._counts}
 
     async def describe_all(self) -> list[CheckpointInfo]:
         """Answer `ls`. Wait for a checkpoint that is being retired, or its deleted fragments would look like a loss."""
