@@ -89,6 +89,24 @@ def seconds_for_lost_holders(
     return 0
 
 
+def awaits_unmirrored_hosts(cluster: Cluster, history: History, importing: Launch) -> bool:
+    """Whether that import must wait its minute for a job with `mirror=False`, whose hosts this leader cannot ask."""
+    own = (each for each in history.versions.values() if each.launch.run == importing.run)
+    newest = max(
+        (each.launch.seniority for each in history.commits if each.launch.run == importing.run), default=(0, 0)
+    )
+
+    def is_unheard(launch: Launch) -> bool:
+        losses = (*cluster.memory_losses, *cluster.agent_deaths)
+        lost = {host for at, host in losses if at >= launch.started and (at, host) not in cluster.rots}
+        is_on_a_host = any(each.id.token == launch.name for host in launch.hosts for each in launches_on(cluster, host))
+        return launch.hosts <= lost and not is_on_a_host
+
+    calls = ((each.launch, call) for each in own if not each.launch.mirror for call in each.calls)
+    jobs = {launch for launch, call in calls if call.is_snapshot and call.began < history.last_election}
+    return not importing.overwrite and any(each.seniority >= newest and is_unheard(each) for each in jobs)
+
+
 def check_skip(
     cluster: Cluster,
     calls: Sequence[SaveCall],

@@ -24,6 +24,7 @@ from simulation.network import Pipe
 from simulation.programs import Action
 from simulation.serverless import story as on_a_bucket
 from simulation.serverless.cluster import FAR_DESK, NEAR_DESK
+from simulation.snapshot_checks import awaits_unmirrored_hosts
 from simulation.stories import MODEL, tell
 
 SHAPE = Shape(domains=3, hosts=3)
@@ -114,6 +115,25 @@ def test_an_import_waits_only_a_minute_for_hosts_that_are_gone():
         assert await story.steps() == []
         assert not await asyncio.wait_for(begin_import(story, 9, overwrite=True), 3)
         assert await story.steps() == [9]
+
+    tell(script, SHAPE)
+
+
+@pytest.mark.parametrize("but", ["", "one host lives", "the leader stays", "it overwrites"])
+def test_the_checks_allow_an_import_the_minute_for_an_unmirrored_job_only_if_nobody_can_be_asked(but):
+    async def script(story):
+        story.start(*story.servers)
+        cluster, job = story.cluster, story.job(Action("snapshot"), FOR_GOOD, ranks=3, mirror=False)
+        assert await outcomes(job, 1) == ["staged"]
+        for host in cluster.hosts[but == "one host lives" :]:
+            cluster.power_off(host)
+        if but != "the leader stays":
+            change_leader(cluster)
+        importing = begin_import(story, 9, overwrite=but == "it overwrites")
+        await asyncio.sleep(45)
+        assert awaits_unmirrored_hosts(cluster, story.history, story.history.launches[-1]) == (not but)
+        assert importing.done() == bool(but)
+        assert bool(await asyncio.wait_for(importing, 20)) == (not but)
 
     tell(script, SHAPE)
 
