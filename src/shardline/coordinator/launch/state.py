@@ -239,8 +239,7 @@ class LaunchState:
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
         is_end_recorded = False
-        # While the end is being written, a restart may give the hosts up. The record must say that too.
-        while not (self._is_idle() and is_end_recorded and not self._is_record_behind(has_ended=True)):
+        while not (is_end_recorded and self._may_be_dropped()):
             await wait_for_event(self._has_news, _TICK_SECONDS)
             self._has_news.clear()
             self._membership.stalled_seconds(clock.now())
@@ -256,6 +255,11 @@ class LaunchState:
                 await self._set_ended(True)
         self._has_finished = True
         self._changed.fire()
+
+    def _may_be_dropped(self) -> bool:
+        # While the end is being written, a restart may give the hosts up. The record must say that too.
+        is_over = self._is_idle() and not self._is_record_behind(has_ended=True)
+        return is_over and not self.saves.timekeeper.is_searching(clock.now())
 
     async def _keep_holding_snapshots(self) -> None:
         await asyncio.sleep(_TICK_SECONDS)

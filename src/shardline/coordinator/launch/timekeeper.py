@@ -97,6 +97,10 @@ class Timekeeper:
         self._patience.look(subject, opened.mark if opened else 0, is_readable and is_due, now)
         self.is_stranded = not all(self._can_be_tried(each, now) for each in self._ledger.uncommitted_snapshots())
 
+    def is_searching(self, now: float) -> bool:
+        """Whether somebody waits for its unheard hosts. If the launch were dropped, they would be asked anew."""
+        return self._missing.are_holders_unheard and now - self._awaited_at < CONTROL_SECONDS
+
     def note_wait(self, streak: Streak, is_serving: bool, now: float) -> None:
         """Call this in every round of a wait for this launch."""
         streak.look(is_serving, now)
