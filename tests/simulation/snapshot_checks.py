@@ -362,14 +362,14 @@ class SnapshotChecks:
         """Whether it is the first commit of a job that owes one, and no restore of that job has gone back behind it.
 
         A job owes one if it has resumed from a snapshot that has not committed, or has only staged its own beside an
-        older job's held one.
+        older job's held one. A restore that names a step does not wait for that commit, and gets its step.
         """
         history, heir = self._history, commit.launch
         earlier = [each for each in history.commits if each.time < commit.time and each.launch.run == heir.run]
         versions = [each for each in history.versions.values() if each.launch.run == heir.run]
         own = [(each, call) for each in versions if each.launch is heir for call in each.calls]
         version = next(each for each, call in own if call.attempt == commit.attempt)
-        restores = [each for each in history.restores if each.launch is heir]
+        restores = [each for each in history.restores if each.launch is heir and each.asked_step is None]
         returned = [each for each in restores if each.ended < math.inf]
         begun = {
             each.number for each in restores if each.number >= commit.attempt.restores and each.began <= commit.time

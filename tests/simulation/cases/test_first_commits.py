@@ -13,10 +13,15 @@ from simulation.cluster import Shape
 from simulation.programs import Action
 from simulation.scenario import play
 
+NAMED = Action("restore older", step=1)
+
 
 @pytest.mark.parametrize(
     ("restore", "bug"),
-    [(HELD, ""), (Action("restore"), ""), (Action("restore"), "the rollback does not wait"), (HELD, "nothing is owed")],
+    [
+        *[(HELD, ""), (Action("restore"), ""), (Action("restore"), "the rollback does not wait")],
+        *[(HELD, "nothing is owed"), (NAMED, ""), (NAMED, "nothing is owed")],
+    ],
 )
 def test_a_job_restores_while_its_first_snapshot_is_being_committed(restore, bug, monkeypatch):
     async def script(cluster, history):

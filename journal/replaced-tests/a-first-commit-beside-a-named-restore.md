@@ -1,0 +1,9 @@
+# The check of timers forbade a takeover's first commit after a named restore
+
+Seed 99003217 failed on 568b23e6. A job with `mirror=False` took a run over from one that held a snapshot. It staged its first snapshot, and at once restored an earlier commit by its number. The store then committed the snapshot, as [the limits](../../docs/limits.md) say it does.
+
+[The excuse for that commit](a-takeovers-first-commit.md) required every restore since the snapshot to have returned it. Only a plain restore waits for that commit, and a named one must return its step. Named restores are now left out of that condition.
+
+**Can a history that breaks a promise pass the new check and fail the old one?** The two differ only in a first commit that the job owes. The manual asks for that one at once, whatever the timer says. A commit after a rewind is still a violation of another check.
+
+`test_first_commits.py` has the story, which fails with the old check. It also plants a commit that nobody owes after a named restore, which is still a violation.
