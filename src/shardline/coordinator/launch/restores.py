@@ -116,6 +116,7 @@ class Restores:
         token, overwrite = self._ledger.launch.token, self._membership.may_overwrite()
 
         def pin(held: Held | None, warning: str, refusal: str, run: Run) -> None:
+            opened = self._ledger.opened()
             rules.pin_restore(
                 run,
                 token,
@@ -127,7 +128,7 @@ class Restores:
                 asked.want,
                 held,
                 asked.cursor,
-                self._saves.schedule.is_needed,
+                self._saves.schedule.is_needed and not (opened and opened.is_free_to_reopen),
             )
             rules.warn_restore(run, token, number, warning)
 
