@@ -7,3 +7,7 @@ Seed 99003217 failed on 568b23e6. A job with `mirror=False` took a run over from
 **Can a history that breaks a promise pass the new check and fail the old one?** The two differ only in a first commit that the job owes. The manual asks for that one at once, whatever the timer says. A commit after a rewind is still a violation of another check.
 
 `test_first_commits.py` has the story, which fails with the old check. It also plants a commit that nobody owes after a named restore, which is still a violation.
+
+## A restore of a later snapshot
+
+In seed 99006406 the job read its own step 108 with `"held"` while the owed commit of step 104 was under way. That restore has not gone back behind the commit, so the excuse now accepts a later snapshot of the same launch too. `test_it_reads_a_later_snapshot_of_its_own_meanwhile` fails with the old check.

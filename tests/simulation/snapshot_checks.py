@@ -375,7 +375,9 @@ class SnapshotChecks:
             each.number for each in restores if each.number >= commit.attempt.restores and each.began <= commit.time
         }
         since = [each for each in returned if each.number in begun]
-        if any(each.launch is heir for each in earlier) or any(each.version is not version for each in since):
+        not_behind = {each.number for each, _ in own if each.number >= version.number}
+        has_gone_back = not all(each.version and each.version.number in not_behind for each in since)
+        if any(each.launch is heir for each in earlier) or has_gone_back:
             return False
         # A restore that no rank has ended may have gone back, and a commit that begins after it may be a timer's.
         opened = self._first_opened.get(heir, commit.time)

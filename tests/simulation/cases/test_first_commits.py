@@ -40,3 +40,17 @@ def test_a_job_restores_while_its_first_snapshot_is_being_committed(restore, bug
         monkeypatch.setattr(succession, "owed_snapshots", lambda heir, *_: heir.ledger.uncommitted_snapshots())
     with pytest.raises(AssertionError, match="timer") if bug else contextlib.nullcontext():
         play(script, Shape(domains=3, hosts=3))
+
+
+def test_it_reads_a_later_snapshot_of_its_own_meanwhile(monkeypatch):
+    async def script(cluster, history):
+        delay_uploads(monkeypatch, {2: 3})
+        old = start(cluster, history, ["host0", "host1"], [Action("save"), *[Action("snapshot")] * 2, FOR_GOOD])
+        await outcomes(old, 3)
+        actions = [Action("restore"), Action("snapshot"), Action("snapshot", 1), HELD, FOR_GOOD]
+        new = start(cluster, history, ["host2"], actions, mirror=False)
+        await asyncio.sleep(20)
+        assert history.restores[-1].version.step == 3
+        assert (history.commits[-1].launch, history.commits[-1].attempt.step) == (new.launch, 2)
+
+    play(script, Shape(domains=3, hosts=3))
