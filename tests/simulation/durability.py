@@ -41,6 +41,14 @@ class Durability:
         facts += [("pin", launch.token, pin.number) for launch in run.launches for pin in launch.pins]
         for fact in facts:
             self._since.setdefault(fact, self._cluster.loop.now)
+        self._note_released(_pins(before) - _pins(run))
+
+    def _note_released(self, pins: set[tuple[str, int]]) -> None:
+        """The leader may act on the end of a pin only now."""
+        until = self._history.pinned_until
+        for launch, number in until if pins else ():
+            if (launch.name, number) in pins:
+                until[launch, number] = max(until[launch, number], self._cluster.loop.now)
 
     def check_serial(self, save: SaveId) -> None:
         self._require(f"the id {save}", self._cluster.loop.now, save)
@@ -74,3 +82,7 @@ def pinned_serials(run: Run) -> set[int]:
 
 def _open_serials(run: Run) -> set[int]:
     return {each.open.serial for each in run.launches if each.open}
+
+
+def _pins(run: Run) -> set[tuple[str, int]]:
+    return {(launch.token, pin.number) for launch in run.launches for pin in launch.pins}

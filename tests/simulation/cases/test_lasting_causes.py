@@ -73,3 +73,22 @@ def test_a_reader_gives_up_the_silent_hosts_of_a_job_that_lives_on():
         assert await step_of(start(cluster, history, ["host2"], [HELD], read_only=True), history, 20) == 2
 
     play(script, SHAPE)
+
+
+def test_a_writer_s_loan_lasts_until_the_voters_have_its_end(monkeypatch):
+    async def script(cluster, history):
+        delay_uploads(monkeypatch, {2: 100})
+        actions = [Action("save"), SNAPSHOT, SNAPSHOT, SNAPSHOT, Action("snapshot"), Action("snapshot", 3), FOR_GOOD]
+        await outcomes(job := start(cluster, history, OLD, actions, commit_every=0.01), 3)
+        await asyncio.sleep(0.1)
+        for rank in job._ranks:
+            rank.process.pause()
+        cluster.network.delays.update(dict.fromkeys(cluster.nodes.values(), 0.4))
+        heir = start(cluster, history, ["host2"], [HELD, FOR_GOOD])
+        assert await heir.changed.until(lambda: heir.action > 0, 20)
+        await asyncio.sleep(0.2)
+        for rank in job._ranks:
+            rank.process.resume()
+        assert [each.split()[0] for each in (await outcomes(job, 6))[3:]] == ["held", "skipped", "held"]
+
+    play(script, SHAPE)
