@@ -41,6 +41,7 @@ class Durability:
         facts += [("pin", launch.token, pin.number) for launch in run.launches for pin in launch.pins]
         for fact in facts:
             self._since.setdefault(fact, self._cluster.loop.now)
+        self._history.stored_pins[run.name] = _pins(run)
         self._note_released(_pins(before) - _pins(run))
 
     def _note_released(self, pins: set[tuple[str, int]]) -> None:

@@ -175,6 +175,8 @@ class History:
         self.rewinds: list[Rewind] = []
         self.listings: list[Listing] = []
         self.commits: list[Commit] = []
+        self.stored_pins: dict[str, set[tuple[str, int]]] = {}
+        """By run, the launch and number of each pin that a majority of the voters has."""
         self.pinned_until: dict[tuple[Launch, int], float] = {}
         """By the launch and number of a restore. The store cannot tell a lost host from one that still reads."""
         self.decided_at: dict[tuple[Launch, int], float] = {}

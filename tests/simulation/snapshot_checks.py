@@ -154,7 +154,8 @@ def has_heir(history: History, launch: Launch, rank: int = 0) -> bool:
         if heir.read_only or heir.seniority <= launch.seniority or (heir.run, held.epoch) != (launch.run, launch.epoch):
             continue
         is_older = any(each.attempt and each.attempt.step == held.step for each in whole[:-1])
-        if is_older and history.pinned_until[heir, number] >= whole[-1].began:
+        is_stored = (heir.name, number) in history.stored_pins.get(heir.run, ())
+        if is_older and (is_stored or history.pinned_until[heir, number] >= whole[-1].began):
             return True
     return False
 
