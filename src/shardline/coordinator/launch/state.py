@@ -20,7 +20,7 @@ from shardline.coordinator.launch.snapshots import parts_for_partners
 from shardline.coordinator.launch.succession import request_if_owed
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError
-from shardline.format.records import Launch, Pin
+from shardline.format.records import Launch, Pin, Unsaved
 from shardline.limits import LOST_HOST_SECONDS, VANISHED_SECONDS
 from shardline.plan.restore.owners import DUE_MAX
 from shardline.protocol.coordinator_api import (
@@ -239,8 +239,7 @@ class LaunchState:
     async def run(self) -> None:
         """Return when nobody needs this launch any more."""
         is_end_recorded = False
-        # While the end is being written, a restart may give the hosts up. The record must say that too.
-        while not (self._is_idle() and is_end_recorded and not self._is_record_behind(has_ended=True)):
+        while not (is_end_recorded and self._may_be_dropped()):
             await wait_for_event(self._has_news, _TICK_SECONDS)
             self._has_news.clear()
             self._membership.stalled_seconds(clock.now())
@@ -256,6 +255,11 @@ class LaunchState:
                 await self._set_ended(True)
         self._has_finished = True
         self._changed.fire()
+
+    def _may_be_dropped(self) -> bool:
+        # While the end is being written, a restart may give the hosts up. The record must say that too.
+        is_over = self._is_idle() and not self._is_record_behind(has_ended=True)
+        return is_over and not self.saves.timekeeper.is_searching(clock.now())
 
     async def _keep_holding_snapshots(self) -> None:
         await asyncio.sleep(_TICK_SECONDS)
@@ -295,11 +299,17 @@ class LaunchState:
         A reader has ended only once all its workers have left, and the record may then forget it.
         """
         if self._is_record_behind(has_ended):
-            token, unsaved = self._id.token, self.saves.missing.unsaved() if has_ended else None
+            token, unsaved = self._id.token, self._unsaved(has_ended)
             await self.saves.ledger.update(lambda run: rules.set_ended(run, token, has_ended, unsaved))
 
+    def _unsaved(self, has_ended: bool) -> Unsaved | None:
+        if has_ended:
+            return self.saves.missing.unsaved()
+        record = self.saves.ledger.record
+        return record.unsaved if record.is_drained and record.unsaved and record.unsaved.reason else None
+
     def _is_record_behind(self, has_ended: bool) -> bool:
-        launch, unsaved = self._launch, self.saves.missing.unsaved() if has_ended else None
+        launch, unsaved = self._launch, self._unsaved(has_ended)
         is_writer = launch is not None and not launch.read_only and bool(launch.adopted or not self._why_fenced())
         is_certain = launch and (not has_ended or self._membership.have_all_left_for_good(launch.world_size))
         return bool(

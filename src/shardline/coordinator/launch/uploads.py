@@ -17,7 +17,7 @@ from shardline.coordinator.launch.snapshots import Schedule
 from shardline.coordinator.launch.timekeeper import Timekeeper
 from shardline.coordinator.records import hosts, rules
 from shardline.errors import UnavailableError
-from shardline.format.records import Checkpoint, Run, SaveId, SaveOutcome
+from shardline.format.records import Checkpoint, Run, SaveId, SaveOutcome, Unsaved
 from shardline.limits import (
     LOST_HOST_SECONDS,
     RESCUE_PATIENCE_SECONDS,
@@ -99,8 +99,8 @@ class Uploads:
         if all(map(membership.is_replaced, self._stopped_agents)) and not self._context.records.fence.hindrance():
             await self.admit_snapshot()
 
-    async def record_if_drained(self) -> None:
-        """Later leaders would otherwise wait a minute for a lost host, and warn of a snapshot that does not exist."""
+    async def record_if_drained(self, lost_snapshot: Callable[[], Unsaved | None]) -> None:
+        """Later leaders would otherwise wait a minute for a lost host, and not know which snapshot to warn of."""
 
         def is_due() -> bool:
             record = self._ledger.record
@@ -109,6 +109,7 @@ class Uploads:
         def rule(run: Run) -> None:
             if is_due():
                 self._set_drained(run)
+                hosts.set_unsaved(run, self._ledger.launch.token, lost_snapshot())
 
         if is_due() and not self._context.records.fence.hindrance():
             await self._ledger.update(rule)
@@ -142,6 +143,7 @@ class Uploads:
         if serial := await self._ledger.update(rule):
             self._ledger.is_accepted, save.upload = True, UploadGrant(save.attempt, serial, plan.digest)
             save.upload_began = save.upload_moved_at = clock.now()
+            save.was_opened_on_request = self._schedule.is_needed
             save.upload_nodes = self._count_nodes()
             save.move(StateOnLeader.UPLOADING)
             self._wake()
