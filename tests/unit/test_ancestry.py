@@ -212,6 +212,16 @@ def test_a_moved_run_releases_the_kept_step_that_it_came_with(store):
     assert archive.checkpoints[-1].identity == moved.checkpoints[-1].identity and not archive.kept_steps
 
 
+def test_clearing_away_a_fetched_copy_leaves_the_archive_its_kept_step(store, archive):
+    rules.set_kept(store, 10, True)
+    job(store, 20, archive=archive)
+    moved = send(archive, send(archive, Run("run"), "copy"), "copy", 10)
+    rules.set_kept(moved, 10, False)
+    rules.remove_checkpoints(moved, [each.serial for each in moved.checkpoints if each.step == 10])
+    job(moved, 30, 40, 50, archive=archive)
+    assert archive.kept_steps == [10] and 10 in steps_of(archive)
+
+
 def with_step_10_kept(store, archive, launches=1):
     rules.set_kept(store, 10, True)
     for step in range(20, 20 + launches):

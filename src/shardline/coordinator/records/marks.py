@@ -70,9 +70,12 @@ def _marked_after(run: Run, offer: Offer, so_far: Collection[int], identities: C
 def _cannot_release(source: History, archive: History, checkpoint: Checkpoint) -> bool:
     """A source releases a step by no longer listing it. That counts only if it has had the step, and has not lost it.
 
-    Only one that overwrites the archive's run ends what it does not know.
+    Only one that overwrites the archive's run ends what it does not know. A copy must have given way to a new save of
+    its step, since whoever merely clears away a fetched copy counts on the archive's.
     """
-    is_inherited = ancestry.includes(source.inherited, checkpoint) and checkpoint.identity not in source.released
+    is_saved_again = checkpoint.identity not in source.steps and checkpoint.step in source.steps.values()
+    has_given_way = is_saved_again and checkpoint.identity in source.released
+    is_inherited = ancestry.includes(source.inherited, checkpoint) and not has_given_way
     if checkpoint.identity in source.lost or is_inherited:
         return True
     return source.continues(archive) and not ancestry.includes(source.lines, checkpoint)
