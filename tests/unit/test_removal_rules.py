@@ -4,7 +4,7 @@ import pytest
 
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError, RefusedError
-from shardline.format.records import Attempt, Checkpoint, Run
+from shardline.format.records import Attempt, Checkpoint, Held, Run
 
 INTENT = rules.Intent(overwrite=True)
 
@@ -50,6 +50,20 @@ def test_a_run_stays_while_a_step_that_retention_has_retired_is_read() -> None:
     train(run, "second", 2, 3, 4)
     with pytest.raises(RefusedError, match="being read"):
         rules.remove_run(run, [2, 3, 4])
+
+
+@pytest.mark.parametrize("steps", [[], [1]])
+def test_a_run_stays_while_a_dead_job_s_snapshot_is_read(steps: list[int]) -> None:
+    train(run := Run("run"), "first", *steps)
+    join(run, "dead")
+    serial = rules.open_save(run, "dead", Attempt(2, 0), 60, INTENT, 1)
+    assert serial
+    join(run, "reader", read_only=True)
+    rules.pin_restore(run, "reader", 0, None, want="held", held=Held(serial, 2, 1, run.writer_epoch, 1, b""))
+    with pytest.raises(RefusedError, match="being read by launch 'reader'"):
+        rules.remove_run(run, steps, {"dead"})
+    rules.remove_run(run, steps, {"dead", "reader"})
+    assert rules.is_removed(run)
 
 
 def test_giving_up_the_latest_does_not_bring_back_a_step_that_a_rewind_went_past() -> None:

@@ -76,6 +76,7 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
                 f"Nothing was removed: a job has read run {run.name!r} with `dcp.load`, and may go on to save. Stop "
                 "that job first. If its hosts are gone, try again in a minute."
             )
+        _require_no_reader_of_a_snapshot(run, vanished)
         remove_checkpoints(run, serials, gives_up=True, vanished=vanished)
         if readable(run):
             raise RefusedError(f"Nothing was removed: a retired step of run {run.name!r} is still being read.")
@@ -83,6 +84,7 @@ def remove_run(run: Run, serials: Collection[int], vanished: Collection[str] = (
         run.arrivals, run.branch_id, run.parent = [], 0, None
         run.abandoned, run.lost = [], []
     elif not serials and may_have_left_work(run, vanished):
+        _require_no_reader_of_a_snapshot(run, vanished)
         _give_up_latest(run, [], vanished)
         run.retention, run.arrivals, run.branch_id = Retention(), [], 0
 
@@ -123,6 +125,14 @@ def _require_no_branch(run: Run, branches: list[Branch]) -> None:
             f"Nothing was removed: run {branch.run!r} starts from step {branch.checkpoint.step} of run {run.name!r}, "
             "and has no commit of its own yet. Let it commit, or remove it with `shardline rm --all`."
         )
+
+
+def _require_no_reader_of_a_snapshot(run: Run, vanished: Collection[str]) -> None:
+    for each in run.launches:
+        if each.token not in vanished and any(pin.held and not pin.refusal for pin in each.pins):
+            raise RefusedError(
+                f"Nothing was removed: a snapshot of run {run.name!r} is being read by launch {each.token!r}."
+            )
 
 
 def _without(run: Run, serials: Collection[int]) -> Run:
