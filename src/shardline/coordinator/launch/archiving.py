@@ -144,7 +144,8 @@ class Archiving:
         """The occasions are a copy of the latest, a `keep` and the job's end. A trainer spares most steps briefly."""
         run = self._ledger.run
         kept = set(run.kept_steps).difference(run.periodic_steps)
-        if self._latest and (occasion := (self._archived, kept, self._is_awaited)) != self._occasion:
+        spared = set(run.spared_steps) if self._is_awaited else None  # one rank may spare while another closes
+        if self._latest and (occasion := (self._archived, kept, spared)) != self._occasion:
             self._occasion, self._earlier = occasion, clock.new_id() | 1 if kept or run.spared_steps else 0
             self._earlier_trouble = ""
 
