@@ -117,7 +117,8 @@ def disks_from_a_backup(run: str) -> Problem:
         "may come from a backup. Nothing is served or deleted meanwhile.",
         "Start any node that is down. To go back to the backup, stop the store, replace the newer disks with empty "
         "ones, start it on an empty catalog, and run `shardline recover --force`. To give the backup up, run "
-        "`shardline recover`, read which steps it would delete, and agree with `shardline recover --yes`.",
+        "`shardline recover`, read which steps it would delete, and agree with `shardline recover --yes`. If a voter's "
+        "disk is empty, both need --force.",
     )
 
 
