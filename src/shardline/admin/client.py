@@ -62,6 +62,7 @@ from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_stor
 from shardline.rpc.manifests import list_tensors, look_at
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_on_new_loop
+from shardline.worker.save.continuity import memory_of
 
 T = TypeVar("T")
 
@@ -234,6 +235,8 @@ class Admin:
         """Remove all checkpoints of a run that nobody writes or reads, the kept ones too, and return their records."""
         check_run_name(run)
         check_flags(dry_run=dry_run)
+        if end_presence := memory_of(self._store, run).end_presence:
+            end_presence()
 
         remove = partial(remove_whole_run, run=run, dry_run=dry_run, held_seconds=self._held_seconds)
         if dry_run:

@@ -11,6 +11,7 @@ from commands import argv
 from harness import PATIENCE, Cluster, eventually
 from hosted import Hosted
 
+from shardline import Admin
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
 
 
@@ -44,6 +45,15 @@ def test_a_job_that_has_loaded_ends_when_its_checkpointer_closes(healthy: Cluste
         ckpt.commit(2, state)
     command = argv(healthy, "rm", run, "--all", "--yes")
     eventually(lambda: subprocess.run(command, capture_output=True, timeout=PATIENCE).returncode == 0)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_a_process_can_remove_the_run_that_it_has_loaded(healthy: Cluster) -> None:
+    run, state = secrets.token_hex(8), {"w": torch.ones(4)}
+    with Checkpointer(healthy.store, run, timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, state)
+    dcp.load(state, storage_reader=StorageReader(healthy.store, run))
+    assert [each.step for each in Admin(healthy.store, healthy.token, PATIENCE).remove_run(run)] == [1]
 
 
 LOAD_AND_LIVE = """

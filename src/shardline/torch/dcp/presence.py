@@ -7,6 +7,7 @@ and disturbs no other job.
 import logging
 import os
 import secrets
+from functools import partial
 from typing import Any
 
 from shardline import Checkpointer, ShardlineError
@@ -27,6 +28,7 @@ def stay(store: str, run: str, options: dict[str, Any]) -> None:
     options = {key: options[key] for key in ("host", "rack", "timeout") if key in options}
     try:
         _launches[memory] = Checkpointer(store, run, rank=0, world_size=1, launch=name, read_only=True, **options)
+        memory.end_presence = partial(leave, memory)
     except ShardlineError as error:
         log.warning("`shardline rm --all` does not see this job in run %r until it saves. %s", run, error)
     for each in list(_launches)[:-_RUNS_MAX]:

@@ -1,6 +1,7 @@
 """Tracks what a rank has resumed from, which its launch's first save must continue. See format/resuming.py."""
 
 import os
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -25,6 +26,8 @@ class ProcessMemory:
     def __init__(self) -> None:
         self.cells = np.zeros(7, np.int64)
         """An array, so that DCP's background process can share it. It has `last_writer` and then `point`."""
+        self.end_presence: Callable[[], None] | None = None
+        """Ends the launch that a `dcp.load` has left, which must not hold up this process's own removal of the run."""
 
     @property
     def last_writer(self) -> int:
