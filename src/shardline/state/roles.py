@@ -4,7 +4,7 @@ Each rank saves its own copy of those. A rank's role is the set of arrays that i
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from functools import cache
 from itertools import combinations
 from typing import Any
@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from shardline.format.values import pack_value
-from shardline.state.names import Listing
+from shardline.state.names import Listing, beginnings
 from shardline.state.tree import RankEntry, Tree
 
 Role = frozenset[str]
@@ -25,6 +25,7 @@ class ValuesOfRanks:
         entries: Sequence[RankEntry],
         trees: Mapping[str, Tree],
         held_names: Iterable[str],
+        objects: Container[str],
         own: RankEntry | None,
     ) -> None:
         """`own` is what the rank of this number saved, if the world size is the same."""
@@ -35,10 +36,13 @@ class ValuesOfRanks:
         }
         joined = cache(Role().union)
         roles = [joined(*map(in_parts.__getitem__, entry.trees)) for entry in entries]
-        self._akin = _akin(frozenset(arrays.intersection(held_names)), set(roles))
+        held = frozenset(arrays.intersection(held_names))
+        own_role = joined(*map(in_parts.__getitem__, own.trees)) if own else None
+        if own_role and _only_reads_besides(held, own_role, objects):
+            held &= own_role
+        self._akin = _akin(held, set(roles))
         self.is_shared = sum(map(self._akin.__contains__, roles)) > len(self._akin)
         """Whether several ranks had one of those roles, so that a value on which they agree is not just one rank's."""
-        own_role = joined(*map(in_parts.__getitem__, own.trees)) if own else None
         self.has_own_role = own_role in self._akin and all(_are_alike(*pair) for pair in combinations(self._akin, 2))
         """Whether the rank only has more or less than it saved, and nothing of another stage."""
         self._values: dict[int, Any] = {}
@@ -70,6 +74,16 @@ class ValuesOfRanks:
 def _are_alike(left: Role, right: Role) -> bool:
     """One rank of a stage may save something besides."""
     return left <= right or right <= left
+
+
+def _only_reads_besides(held: Role, saved: Role, objects: Container[str]) -> bool:
+    """Whether the rank has no new layer. A layer is in an object, beside the rank's others, or in place of one."""
+    entries = {name.partition(".")[0] for name in saved}
+    if held.isdisjoint(saved) or any(
+        each in entries or each in objects for name in held - saved for each in beginnings(name)
+    ):
+        return False
+    return all(any(each in objects for each in beginnings(name)) for name in saved - held)  # a new optimizer is empty
 
 
 def _akin(held: Role, roles: set[Role]) -> set[Role]:

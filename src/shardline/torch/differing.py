@@ -40,7 +40,8 @@ class Reader(NamedTuple):
 
 
 class DifferingValues:
-    def __init__(self, template: Template, reader: Reader, held_names: list[str]) -> None:
+    def __init__(self, template: Template, reader: Reader, held_names: list[str], objects: Container[str]) -> None:
+        self._objects = objects
         self._pinned, self._saved, self._reader, self._held_names = template.pinned, template.saved, reader, held_names
         self._is_resized = reader.world_size != template.pinned.world_size
         self.undecided: dict[str, list[Any]] = {}
@@ -79,4 +80,4 @@ class DifferingValues:
         trees = {name: Tree.unpack(data) for name, data in packed.items()}
         has_own = not self._is_resized and len(entries) == self._reader.world_size
         own = entries[self._reader.rank] if has_own else None
-        return ValuesOfRanks(self._saved.listing, entries, trees, self._held_names, own)
+        return ValuesOfRanks(self._saved.listing, entries, trees, self._held_names, self._objects, own)

@@ -152,7 +152,7 @@ class TorchTemplate(Template):
         self._sharder, self._blanks = sharder, Blanks(held.tensors, self.contents, self.saved.notes)
         self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
         self.objects = held.objects
-        self._reader, self._differing = reader, DifferingValues(self, reader, names)
+        self._reader, self._differing = reader, DifferingValues(self, reader, names, held.objects)
         self._copies, self._search = Copies(), Search()
         self._by_name: dict[int, OptimizerTarget] = {}
         """By the `id` of each optimizer that was stored under its parameters' names."""
