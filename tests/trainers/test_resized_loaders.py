@@ -47,6 +47,31 @@ def test_rows_that_the_ranks_cannot_share_are_refused_only_within_a_pass(healthy
     assert sorted(row for share in on_ranks(healthy, 3, read, run, None, kind) for row in share) == list(ROWS)
 
 
+def read_by_batches(store, run, batches, size, workers=0):
+    sampler = torch.utils.data.BatchSampler(torch.utils.data.DistributedSampler(ROWS), size, False)
+    context = "fork" if workers else None
+    loader = StatefulDataLoader(ROWS, batch_sampler=sampler, num_workers=workers, multiprocessing_context=context)
+    with Checkpointer(store, run) as ckpt:
+        step = ckpt.restore({"loader": loader}) or 0
+        rows = [row for batch in islice(loader, batches) for row in batch.tolist()]
+        ckpt.commit(step + 1, {"loader": loader})
+    return rows
+
+
+@pytest.mark.parametrize("workers", [0, 2])
+def test_a_loader_that_counts_batches_goes_on_with_the_same_global_batch(healthy, workers):
+    shares = on_ranks(healthy, 2, read_by_batches, run := secrets.token_hex(8), 4, 2, workers)
+    shares += on_ranks(healthy, 1, read_by_batches, run, None, 4, workers)
+    assert sorted(row for share in shares for row in share) == list(ROWS)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidInputError, reason="A count of batches is not converted.")
+def test_a_loader_that_counts_batches_goes_on_with_another_global_batch(healthy):
+    shares = on_ranks(healthy, 2, read_by_batches, run := secrets.token_hex(8), 4, 2)
+    shares += on_ranks(healthy, 1, read_by_batches, run, None, 2)
+    assert sorted(row for share in shares for row in share) == list(ROWS)
+
+
 def save_one_share_on_two_ranks(store, run):
     torch.manual_seed(dist.get_rank())
     batches = iter(loader := StatefulDataLoader(ROWS, num_workers=1, multiprocessing_context="fork"))

@@ -4,6 +4,7 @@ A `DistributedSampler` deals one order of the rows out to its ranks in turn, and
 the job has read the first rows of that order, as many as the place times the number of ranks.
 """
 
+import math
 from collections.abc import Iterator
 from typing import Any
 
@@ -32,17 +33,25 @@ def sampler_of(stateful: Any) -> DistributedSampler[Any] | None:
 
 
 def shares_of(stateful: Any) -> tuple[int, ...]:
-    """Return what the object's note has after its kind."""
-    return () if (sampler := sampler_of(stateful)) is None else (int(sampler.num_replicas),)
+    """Return what the object's note has after its kind: the number of ranks, and the rows in a batch of each."""
+    if (sampler := sampler_of(stateful)) is None:
+        return ()
+    return int(sampler.num_replicas), int(getattr(getattr(stateful, "batch_sampler", None), "batch_size", 1))
 
 
-def fit_place(name: str, sampler: Any, state: Any, note: Note, pinned: Pinned, reader: Reader) -> None:
+def fit_place(name: str, stateful: Any, state: Any, note: Note, pinned: Pinned, reader: Reader) -> None:
     """Change the restored `state` in place."""
+    sampler: Any = sampler_of(stateful)
+    if sampler is None:
+        return
     before, now = note[1] if note[1:] else None, sampler.num_replicas
     # A checkpoint with no such note shows only the world size, which says nothing of a sampler over part of the ranks.
     if before == now or (before is None and not pinned.world_size != reader.world_size == now):
         return
     counts, length = list(_counts_in(state)), len(sampler.dataset)
+    # With torch's own `BatchSampler` the place counts only batches, which hold the same rows if the global batch stays.
+    if not counts and note[2:] and math.prod(note[1:]) == math.prod(shares_of(stateful)):
+        return
 
     def fitted(count: int) -> int | None:
         if state.get("_iterator_finished") or not (count or state.get("_steps_since_snapshot")):

@@ -47,7 +47,7 @@ from shardline.torch.optimizers import (
 )
 from shardline.torch.orders import Search, note_name, optimizer_for, saved_numbers
 from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
-from shardline.torch.samplers import WORKERS_SEED, fit_place, sampler_of
+from shardline.torch.samplers import WORKERS_SEED, fit_place
 from shardline.torch.split_optimizers import stand_in_for_fsdp, stand_in_for_zero
 from shardline.torch.tensors import PLAIN_TYPES, Sharder, dtype_named, identity_of, name_of
 from shardline.torch.tree import holds_leaves, is_stateful, parts_to_store, require_dict, viewed
@@ -349,8 +349,7 @@ class TorchTemplate(Template):
                 state = self.held.modules[f"{name}."].wrapped(state)
             if isinstance(stateful, LRScheduler) and (target := self._by_name.get(id(vars(stateful).get("optimizer")))):
                 target.regrouping().apply(name, stateful, state, self._differing.undecided)
-            if (sampler := sampler_of(stateful)) is not None:
-                fit_place(name, sampler, state, self.saved.notes.get(f"{name}.{ITSELF}", ()), self.pinned, self._reader)
+            fit_place(name, stateful, state, self.saved.notes.get(f"{name}.{ITSELF}", ()), self.pinned, self._reader)
             load_state_dict_uncast(stand_in, state, self._former_dtype)
             return stateful
 
