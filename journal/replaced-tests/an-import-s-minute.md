@@ -9,3 +9,9 @@ The bound is now 65 s if all jobs are over, and every command that still runs is
 **Why the store was not changed.** A restore goes on after its 10 s, but an import is refused at the end of its wait. A shorter one would refuse imports that succeed today, when the hosts return within the minute.
 
 `test_the_checks_allow_an_import_the_minute_for_an_unmirrored_job_only_if_nobody_can_be_asked` has the story, and three near misses that get no more time.
+
+## The verdict of a second reader
+
+**Yes, so the change is reverted.** The store must carry on without data that can be recomputed, and the minute is agreed only for the holders of a held snapshot. A job with `mirror=False` has only staged ones, which a restore gives up after 10 s. An import that waits a minute for them passed the new check and failed the old one.
+
+`test_an_import_does_not_wait_a_minute_for_the_lost_hosts_of_an_unmirrored_job` has the story as an expected failure.

@@ -10,6 +10,9 @@ from shardline.format.store import RecordCopy
 from simulation.cluster import Cluster
 from simulation.history import History
 
+WRITE_SECONDS = 2.0
+"""For the end of a pin to get from the catalog to the voters. An outage of the voters prolongs no loan further."""
+
 
 class Durability:
     def __init__(self, cluster: Cluster, history: History) -> None:
@@ -49,7 +52,8 @@ class Durability:
         until = self._history.pinned_until
         for launch, number in until if pins else ():
             if (launch.name, number) in pins:
-                until[launch, number] = max(until[launch, number], self._cluster.loop.now)
+                ended = until[launch, number]
+                until[launch, number] = max(ended, min(self._cluster.loop.now, ended + WRITE_SECONDS))
 
     def check_serial(self, save: SaveId) -> None:
         self._require(f"the id {save}", self._cluster.loop.now, save)

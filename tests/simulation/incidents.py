@@ -1,7 +1,7 @@
 """Aftermaths with a plot, or with faults that the seed chooses. Like those of progress.py, each demands progress."""
 
 import asyncio
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -10,6 +10,7 @@ from shardline.protocol.messages import Message
 from shardline.protocol.node_api import PutFragment
 from shardline.runtime.tasks import wait_for_event
 from simulation import scale
+from simulation.auditor import Copy
 from simulation.etcd import MEMBERS
 from simulation.faults import among, next_message
 from simulation.loop import Process
@@ -77,26 +78,30 @@ class Incidents(Progress):
         room = 2 * size // kept // len(self._nodes())
         for drive in cluster.drives.values():
             drive.capacity = drive.root.size() + scale.RESERVED_BYTES + room
-        before = self._checkpoints_beside(model.run)
+        committed = set(self._auditor.segments)
+        before = [(each, len(each.file.data)) for each in self._auditor.copies()]
         await self._be_away(self._random.sample(self._nodes(), 2), 12)
         await asyncio.sleep(5 * scale.CALM_SECONDS)
-        self._make_up_for_commits(before, self._checkpoints_beside(model.run))
+        self._make_up_for_commits(model.run, committed, before)
         job = await self._train(model, saves=3, keep_last=kept, must_commit=False)
         if job.outcomes[-1] != "committed":
             self._fail("commit", f"all nodes are back, and the last of three saves has {job.outcomes[-1]}")
 
-    def _checkpoints_beside(self, run: str) -> dict[SaveId, Counter[str]]:
-        """The bytes that each node has of each checkpoint of the other runs."""
-        sizes = defaultdict[SaveId, Counter[str]](Counter)
-        for each in self._auditor.copies():
-            if each.save.run != run and each.save in self._auditor.segments:
-                sizes[each.save][each.node] += len(each.file.data)
-        return dict(sizes)
+    def _make_up_for_commits(self, run: str, committed: set[SaveId], before: list[tuple[Copy, int]]) -> None:
+        """Give the disks the room that a rescue in another run needs: one copy of each fragment that they lacked.
 
-    def _make_up_for_commits(self, before: dict[SaveId, Counter[str]], after: dict[SaveId, Counter[str]]) -> None:
-        """Give the disks the room that a rescue in another run has taken. What repair has taken is not given back."""
-        added = sum((sizes for save, sizes in after.items() if save not in before), Counter[str]())
-        retired = sum((sizes for save, sizes in before.items() if save not in after), Counter[str]())
+        What it has retired is taken off, whether or not the store has deleted that.
+        """
+        auditor, added, retired = self._auditor, Counter[str](), Counter[str]()
+        new = auditor.segments.keys() - committed - auditor.durability.dead
+        counted = {(each.segment, each.index) for each, _ in before}
+        for each in auditor.copies():
+            if each.save.run != run and each.save in new and (each.segment, each.index) not in counted:
+                counted.add((each.segment, each.index))
+                added[each.node] += len(each.file.data)
+        for each, size in before:
+            if each.save.run != run and each.save in auditor.durability.dead:
+                retired[each.node] += size
         for node, size in (added - retired).items():
             if (drive := self._cluster.drives[node]).capacity is not None:
                 drive.capacity += size

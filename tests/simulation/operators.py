@@ -57,7 +57,6 @@ class Operator:
         self._cluster, self._history, self._auditor, self._models = cluster, history, auditor, models
         self._random = cluster.random
         self._commands: list[asyncio.Task[object]] = []
-        self._imports: dict[asyncio.Task[object] | None, Launch] = {}
         self._process = cluster.new_process("operator", "laptop")
         self._connect()
 
@@ -96,11 +95,6 @@ class Operator:
     @property
     def is_busy(self) -> bool:
         return not all(command.done() for command in self._commands)
-
-    def only_imports(self, is_such: Callable[[Launch], bool]) -> bool:
-        """Whether some command still runs, and all that do are such imports."""
-        running = [self._imports.get(each) for each in self._commands if not each.done()]
-        return bool(running) and all(each and is_such(each) for each in running)
 
     async def drain(self, name: str) -> None:
         async def drain() -> None:
@@ -227,7 +221,6 @@ class Operator:
         history, loop, (run, step) = self._history, self._cluster.loop, self._any_step()
         launch = Launch(run, f"import{len(history.launches)}", 1, self._random.random() < 0.3, sys.maxsize, loop.now)
         history.launches.append(launch)
-        self._imports[asyncio.current_task()] = launch
         version = history.version(launch, 0, step + self._random.choice([-3, 0, 20, 20]))
         version.calls.append(call := SaveCall(0, loop.now))
         flat = FlatState(next(each for each in self._models if each.run == run).state(0, 0, 1, version.number))

@@ -6,7 +6,6 @@ Each aftermath leaves a catalog majority, a way from every host to a coordinator
 import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Mapping
-from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -22,7 +21,7 @@ from simulation.faults import next_message
 from simulation.history import History
 from simulation.operators import Operator
 from simulation.programs import Action, Job, Model, Program
-from simulation.snapshot_checks import awaits_unmirrored_hosts, seconds_for_lost_holders
+from simulation.snapshot_checks import seconds_for_lost_holders
 
 CALL_SECONDS = 45.0
 """For joining, a restore or a commit: a transfer that a fault has silenced (30 s), and then a change of leader."""
@@ -30,8 +29,6 @@ FAILURE_SECONDS = 30.0
 """For a save that cannot commit to say so."""
 REDUNDANCY_SECONDS = 90.0
 """A transfer that a fault has silenced, the wait for a node that may return (15 s), a round of the scrub, and slack."""
-_IMPORT_SECONDS = 65.0
-"""An import waits a minute for hosts that cannot be asked (docs/import-and-export.md), and one more call."""
 _MAY_AWAIT_A_RESCUE = "calls in flight", "restore", "commit"
 _CALM_SECONDS = 10.0
 _RESCUE_WRITES = 4
@@ -83,10 +80,6 @@ class Progress:
             waiting = [str(job.launch) for job in jobs if not job.is_over] + ["the operator"] * self._operator.is_busy
             return " ".join(f"{who} still waits." for who in waiting)
 
-        def seconds_for_imports() -> float:
-            must_wait = partial(awaits_unmirrored_hosts, self._cluster, self._history)
-            return _IMPORT_SECONDS * (all(job.is_over for job in jobs) and self._operator.only_imports(must_wait))
-
         async def why_not_caught_up() -> str:
             drives = self._cluster.drives
             blank = [name for name in self._nodes() if not Mount(drives[name]).exists(Path(ROOT, "notes", STORE_KEY))]
@@ -102,21 +95,18 @@ class Progress:
             return " ".join(f"{domain} has no voter." for domain in self._domains() if domain not in seated)
 
         await self._within("serving", CALL_SECONDS, why_not_serving)
-        await self._within("calls in flight", CALL_SECONDS, why_running, seconds_for_imports)
+        await self._within("calls in flight", CALL_SECONDS, why_running)
         await self._within("notes", CALL_SECONDS, why_not_caught_up)
         await self._until_redundant()
         await self._within("deletion", CALL_SECONDS, why_not_deleted)
         await self._within("seats", CALL_SECONDS, why_not_seated)
         self._auditor.forget_commands()
 
-    async def _within(
-        self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]], at_least: Callable[[], float] = float
-    ) -> None:
+    async def _within(self, what: str, seconds: float, why_not: Callable[[], Awaitable[str]]) -> None:
         loop, began = self._cluster.loop, self._cluster.loop.now
         extra = self._extra_for(what)
         while reason := await why_not():
-            is_late = loop.now - began > seconds and loop.now - began > at_least()
-            if is_late and loop.now - began > seconds + (extra := max(extra, self._extra_for(what))):
+            if loop.now - began > seconds and loop.now - began > seconds + (extra := max(extra, self._extra_for(what))):
                 self._fail(what, f"after {seconds:g} s: {reason}")
             await asyncio.sleep(0.5)
         self.waits[what] = max(self.waits.get(what, 0), loop.now - began)

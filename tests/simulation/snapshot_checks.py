@@ -20,6 +20,7 @@ from shardline.protocol.messages import Message
 from shardline.protocol.operator_api import Flush
 from shardline.protocol.peer_api import PutMirror
 from simulation.cluster import Cluster
+from simulation.durability import WRITE_SECONDS
 from simulation.history import Commit, History, Launch, Restore, SaveCall, Version
 from simulation.loop import Process
 
@@ -89,24 +90,6 @@ def seconds_for_lost_holders(
     return 0
 
 
-def awaits_unmirrored_hosts(cluster: Cluster, history: History, importing: Launch) -> bool:
-    """Whether that import must wait its minute for a job with `mirror=False`, whose hosts this leader cannot ask."""
-    own = (each for each in history.versions.values() if each.launch.run == importing.run)
-    newest = max(
-        (each.launch.seniority for each in history.commits if each.launch.run == importing.run), default=(0, 0)
-    )
-
-    def is_unheard(launch: Launch) -> bool:
-        losses = (*cluster.memory_losses, *cluster.agent_deaths)
-        lost = {host for at, host in losses if at >= launch.started and (at, host) not in cluster.rots}
-        is_on_a_host = any(each.id.token == launch.name for host in launch.hosts for each in launches_on(cluster, host))
-        return launch.hosts <= lost and not is_on_a_host
-
-    calls = ((each.launch, call) for each in own if not each.launch.mirror for call in each.calls)
-    jobs = {launch for launch, call in calls if call.is_snapshot and call.began < history.last_election}
-    return not importing.overwrite and any(each.seniority >= newest and is_unheard(each) for each in jobs)
-
-
 def check_skip(
     cluster: Cluster,
     calls: Sequence[SaveCall],
@@ -155,7 +138,7 @@ def has_heir(history: History, launch: Launch, rank: int = 0) -> bool:
             continue
         is_older = any(each.attempt and each.attempt.step == held.step for each in whole[:-1])
         is_stored = (heir.name, number) in history.stored_pins.get(heir.run, ())
-        if is_older and (is_stored or history.pinned_until[heir, number] >= whole[-1].began):
+        if is_older and history.pinned_until[heir, number] + WRITE_SECONDS * is_stored >= whole[-1].began:
             return True
     return False
 
@@ -370,14 +353,15 @@ class SnapshotChecks:
         versions = [each for each in history.versions.values() if each.launch.run == heir.run]
         own = [(each, call) for each in versions if each.launch is heir for call in each.calls]
         version = next(each for each, call in own if call.attempt == commit.attempt)
-        restores = [each for each in history.restores if each.launch is heir and each.asked_step is None]
+        restores = [each for each in history.restores if each.launch is heir]
         returned = [each for each in restores if each.ended < math.inf]
         begun = {
             each.number for each in restores if each.number >= commit.attempt.restores and each.began <= commit.time
         }
         since = [each for each in returned if each.number in begun]
         not_behind = {each.number for each, _ in own if each.number >= version.number}
-        has_gone_back = not all(each.version and each.version.number in not_behind for each in since)
+        unnamed = (each for each in since if each.asked_step is None)
+        has_gone_back = not all(each.version and each.version.number in not_behind for each in unnamed)
         if any(each.launch is heir for each in earlier) or has_gone_back:
             return False
         # A restore that no rank has ended may have gone back, and a commit that begins after it may be a timer's.

@@ -254,6 +254,12 @@ def test_a_drain_ends_by_itself_beside_a_read_only_node_that_shares_its_fragment
         await call(cluster, Drain("node0", True), Done)
         leader = LeaderClient(Client(TOKEN), cluster.store, patience=30)
         await asyncio.wait_for(cluster.new_process("drain", "desk").spawn(_until_drained(leader, "node0", print)), 60)
+        cluster.nodes["new"], cluster.drives["new"] = "server0", Drive()
+        cluster.start("new")
+        await asyncio.sleep(5)
+        await call(cluster, Drain("spare", True), Done)
+        await asyncio.sleep(30)
+        assert sorted(await drained(cluster)) == ["node0", "spare"] and await ls(cluster) == [1, 1]
 
     play(script, Shape(domains=3))
 

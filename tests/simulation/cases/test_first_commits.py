@@ -54,3 +54,19 @@ def test_it_reads_a_later_snapshot_of_its_own_meanwhile(monkeypatch):
         assert (history.commits[-1].launch, history.commits[-1].attempt.step) == (new.launch, 2)
 
     play(script, Shape(domains=3, hosts=3))
+
+
+def test_no_timer_makes_the_owed_commit_after_a_named_restore(monkeypatch):
+    async def script(cluster, history):
+        old = start(cluster, history, ["host0", "host1"], [Action("save"), *[Action("snapshot")] * 2, FOR_GOOD])
+        await outcomes(old, 3)
+        with monkeypatch.context() as planted:
+            planted.setattr(succession, "owed_snapshots", lambda *_: [])
+            actions = [Action("restore"), Action("snapshot"), NAMED, FOR_GOOD]
+            new = start(cluster, history, ["host2"], actions, mirror=False)
+            await asyncio.sleep(15)
+        await asyncio.sleep(10)
+        assert history.commits[-1].launch is new.launch
+
+    with pytest.raises(AssertionError, match="commits after a restore"):
+        play(script, Shape(domains=3, hosts=3))

@@ -6,6 +6,7 @@ import sys
 
 import numpy as np
 import pytest
+from open_bugs import beside_a_control, demand
 
 from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.agent.save.upload import Uploader
@@ -24,7 +25,6 @@ from simulation.network import Pipe
 from simulation.programs import Action
 from simulation.serverless import story as on_a_bucket
 from simulation.serverless.cluster import FAR_DESK, NEAR_DESK
-from simulation.snapshot_checks import awaits_unmirrored_hosts
 from simulation.stories import MODEL, tell
 
 SHAPE = Shape(domains=3, hosts=3)
@@ -119,23 +119,24 @@ def test_an_import_waits_only_a_minute_for_hosts_that_are_gone():
     tell(script, SHAPE)
 
 
-@pytest.mark.parametrize("but", ["", "one host lives", "the leader stays", "it overwrites"])
-def test_the_checks_allow_an_import_the_minute_for_an_unmirrored_job_only_if_nobody_can_be_asked(but):
+@beside_a_control("has_new_leader", False, True, reason="It gives them the minute that is meant for a held snapshot.")
+def test_an_import_does_not_wait_a_minute_for_the_lost_hosts_of_an_unmirrored_job(has_new_leader):
     async def script(story):
         story.start(*story.servers)
-        cluster, job = story.cluster, story.job(Action("snapshot"), FOR_GOOD, ranks=3, mirror=False)
+        job = story.job(Action("snapshot"), FOR_GOOD, ranks=3, mirror=False)
         assert await outcomes(job, 1) == ["staged"]
-        for host in cluster.hosts[but == "one host lives" :]:
-            cluster.power_off(host)
-        if but != "the leader stays":
-            change_leader(cluster)
-        importing = begin_import(story, 9, overwrite=but == "it overwrites")
+        for host in story.cluster.hosts:
+            story.cluster.power_off(host)
+        if has_new_leader:
+            change_leader(story.cluster)
+        importing = begin_import(story, 9)
         await asyncio.sleep(45)
-        assert awaits_unmirrored_hosts(cluster, story.history, story.history.launches[-1]) == (not but)
-        assert importing.done() == bool(but)
-        assert bool(await asyncio.wait_for(importing, 20)) == (not but)
+        in_time.append(importing.done())
+        await asyncio.wait_for(importing, 20)
 
+    in_time = []
     tell(script, SHAPE)
+    demand(all(in_time), "The import still waited after 45 s.")
 
 
 @pytest.mark.parametrize("seconds", [30, 90])

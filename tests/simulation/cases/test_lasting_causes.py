@@ -2,6 +2,8 @@
 
 import asyncio
 
+from open_bugs import beside_a_control, demand
+
 from shardline.coordinator.launch.membership import Membership
 from simulation.cases.test_from_memory import HELD, start
 from simulation.cases.test_late_commits import delay_uploads
@@ -90,5 +92,20 @@ def test_a_writer_s_loan_lasts_until_the_voters_have_its_end(monkeypatch):
         for rank in job._ranks:
             rank.process.resume()
         assert [each.split()[0] for each in (await outcomes(job, 6))[3:]] == ["held", "skipped", "held"]
+
+    play(script, SHAPE)
+
+
+@beside_a_control("are_nodes_down", False, True, reason="The loan lasts until the voters have stored its end.")
+def test_a_job_holds_snapshots_if_the_nodes_go_down_as_a_writer_s_loan_ends(monkeypatch, are_nodes_down):
+    async def script(cluster, history):
+        delay_uploads(monkeypatch, {2: 100})
+        actions = [Action("save"), SNAPSHOT, SNAPSHOT, *(Action("snapshot", each) for each in (5, 4, 1)), FOR_GOOD]
+        await outcomes(job := start(cluster, history, OLD, actions, commit_every=0.01), 3)
+        heir = start(cluster, history, ["host2"], [HELD, FOR_GOOD])
+        assert await heir.changed.until(lambda: heir.action > 0, 20)
+        for name in cluster.nodes if are_nodes_down else ():
+            cluster.kill(name)
+        demand((await outcomes(job, 6))[3:] == ["held"] * 3, "The job has skipped snapshots.")
 
     play(script, SHAPE)
