@@ -14,3 +14,7 @@ An independent tester found two ways, on real processes. In each a restart gave 
 **Tests.** `test_no_snapshot_is_held_while_the_record_has_an_earlier_silence_of_its_hosts` and `test_an_agent_that_returns_to_its_port_with_a_memory_folder_is_not_taken_for_emptied`, in `tests/simulation/cases/test_minute_in_a_storm.py`.
 
 **Cost.** If such hosts come back within an outage, their job's snapshots get no outcome until it ends.
+
+**A second tester** showed that this missed a snapshot which an earlier leader had staged. So the record now counts only the waits of restarts, and an evaluator's or a `flush`'s minute begins anew under each leader.
+
+**Still open.** A restart's count cannot be cleared in an outage either. `test_holders_that_have_called_in_an_outage_get_a_new_minute` has the reader as its control, and the restart as an expected failure.

@@ -77,15 +77,15 @@ class KeyLoans:
             self.objects.lent.pop(run, None)
 
     async def _take_keys(self, listener: socket.socket, run: str) -> None:
-        loop, last = asyncio.get_running_loop(), self._key
+        loop = asyncio.get_running_loop()
         while True:
             sock, _ = await loop.sock_accept(listener)
             with sock, contextlib.suppress(OSError, msgspec.DecodeError, ShardlineError):
                 if could_read_our_token(sock):
                     key = await asyncio.wait_for(loop.sock_recv(sock, _KEY_BYTES_MAX), CONTROL_SECONDS)
-                    if key != last:
+                    if key != self._key and run not in self.objects.lent:
                         variables = msgspec.msgpack.decode(key, type=dict[str, str])
-                        self.objects.lent[run], last = open_objects(self.objects.address, variables=variables), key
+                        self.objects.lent[run] = open_objects(self.objects.address, variables=variables)
                         log.info("The bucket has refused this agent's key, so it uses a restart's for run %r", run)
 
     def _address(self, run: str) -> str:

@@ -48,13 +48,20 @@ class Borrowing:
         await self._ask(folder, lambda objects: objects.delete_folder(folder))
 
     async def abort_uploads(self, folder: str, is_dead: Callable[[str], bool]) -> None:
-        await self._ask(folder, lambda objects: objects.abort_uploads(folder, is_dead))
+        """A sound key need not allow this, so a refusal says nothing of it."""
+        await self._chosen(folder).abort_uploads(folder, is_dead)
 
-    async def _ask(self, name: str, call: Callable[[Objects], Awaitable[T]]) -> T:
+    def _chosen(self, name: str) -> Objects:
         top = name.partition("/")[0]
         lent = (each for run, each in self.lent.items() if top in (run, layout.MARKER) and self.may_borrow(run))
+        return next(lent, self._own)
+
+    async def _ask(self, name: str, call: Callable[[Objects], Awaitable[T]]) -> T:
+        """A lent key that is refused is dropped, and the own one has its turn again."""
+        objects = self._chosen(name)
         try:
-            return await call(next(lent, self._own))
+            return await call(objects)
         except AuthenticationError:
-            self.was_refused = True
+            self.was_refused = objects is self._own
+            self.lent = {run: each for run, each in self.lent.items() if each is not objects}
             raise

@@ -49,6 +49,42 @@ def test_holders_that_have_called_an_earlier_leader_get_a_new_minute():
     play(script, Shape(domains=3, hosts=3))
 
 
+async def wait_in_vain(cluster, history, read_only=False):
+    waiter = restart(cluster, history, read_only=read_only)
+    await asyncio.sleep(50)
+    waiter.kill()
+
+
+@beside_a_control("read_only", True, False, reason="In an outage, the record's count of silence cannot be cleared.")
+def test_holders_that_have_called_in_an_outage_get_a_new_minute(read_only):
+    async def script(cluster, history):
+        job, holders = await hold_beside_a_spare(cluster, history)
+        cut_off(cluster, holders)
+        change_leader(cluster)
+        await wait_in_vain(cluster, history, read_only)
+        for name in cluster.nodes:
+            cluster.kill(name)
+        await asyncio.sleep(5)
+        cluster.network.cuts.clear()
+        cluster.network.retransmit()
+        await asyncio.sleep(20)
+        job.kill()
+        cut_off(cluster, holders)
+        change_leader(cluster)
+        for name in cluster.nodes:
+            cluster.start(name)
+        new = restart(cluster, history)
+        await asyncio.sleep(35)
+        gave_up.append(new.is_over)
+        new.kill()
+
+    gave_up = []
+    try:
+        play(script, Shape(domains=3, hosts=3))
+    finally:  # The checker objects to that restart too.
+        demand(not any(gave_up), "the restart has not waited its minute")
+
+
 def test_no_snapshot_is_held_while_the_record_has_an_earlier_silence_of_its_hosts():
     async def script(cluster, history):
         spare = cluster.hosts.pop()
@@ -57,14 +93,13 @@ def test_no_snapshot_is_held_while_the_record_has_an_earlier_silence_of_its_host
         holders, cluster.hosts = cluster.hosts, [spare]
         cut_off(cluster, holders)
         change_leader(cluster)
-        assert await step_of(restart(cluster, history, read_only=True), history, 85) == 1
-        await asyncio.sleep(3)
+        await wait_in_vain(cluster, history)
         for name in cluster.nodes:
             cluster.kill(name)
         await asyncio.sleep(5)
         cluster.network.cuts.clear()
         cluster.network.retransmit()
-        await asyncio.sleep(50)
+        await asyncio.sleep(60)
         assert len(job.outcomes) == 2 * len(holders), "the next leader would give this snapshot only 10 s"
         for name in cluster.nodes:
             cluster.start(name)

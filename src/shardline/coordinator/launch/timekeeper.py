@@ -101,8 +101,8 @@ class Timekeeper:
         """Whether somebody waits for its unheard hosts. If the launch were dropped, they would be asked anew."""
         return self._missing.are_holders_unheard and now - self._awaited_at < CONTROL_SECONDS
 
-    def note_wait(self, streak: Streak, is_serving: bool, now: float) -> None:
-        """Call this in every round of a wait for this launch."""
+    def note_wait(self, streak: Streak, is_serving: bool, now: float, is_restart: bool = False) -> None:
+        """Call this in every round of a wait for this launch. Only a restart's wait outlasts this leader."""
         streak.look(is_serving, now)
         self._end_silence_if_broken(now)
         silences = self._context.silences
@@ -112,7 +112,7 @@ class Timekeeper:
                 del silences[next(iter(silences))]
         if self._silence:
             seconds = self._silence.add(streak, now)
-            if self._missing.are_holders_unheard and not self._shows_life(now):
+            if is_restart and self._missing.are_holders_unheard and not self._shows_life(now):
                 self._unrecorded_seconds += seconds
 
     async def record_silence(self, now: float) -> None:
