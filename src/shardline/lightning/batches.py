@@ -12,6 +12,7 @@ from lightning.fabric.utilities.types import _Stateful
 from lightning.pytorch.callbacks import GradientAccumulationScheduler
 from lightning.pytorch.loops import fit_loop
 from lightning.pytorch.loops.fetchers import _PrefetchDataFetcher
+from lightning.pytorch.utilities.signature_utils import is_param_in_hook_signature
 from torch.utils.data import IterableDataset
 
 from shardline.lightning.draws import Generators
@@ -77,6 +78,7 @@ def find_place(trainer: Any, checkpoint: dict[str, Any]) -> None:
 
     Lightning has no hook between giving the sampler its epoch and fetching a batch, so this wraps one call of its loop.
     """
+    _reopen_cut_epoch(trainer, checkpoint)
     saved = checkpoint["loops"]["fit_loop"]["state_dict"]
     states = saved.get("combined_loader", [])
     is_left = not _are_torchdata_s(states) or (not states and type(trainer.datamodule).__qualname__ in checkpoint)
@@ -98,11 +100,15 @@ def go_on(trainer: Any, is_between_epochs: bool, order: Order) -> None:
     """
     loop, batches = trainer.fit_loop, trainer.fit_loop.epoch_loop
     is_counted = loop.restarted_on_epoch_end and isinstance(loop._data_fetcher, Fetcher)
+    epochs = loop.epoch_progress
+    is_after_fit = loop.restarting and epochs.total.completed == epochs.total.ready
+    if loop.restarted_on_epoch_start:  # Lightning has taken this count back, and would not count the epoch again.
+        epochs.current.ready += 1
     if loop.restarted_mid_epoch and batches.restarted_on_train_batch_end and batches.batch_progress.is_last_batch:
         batches.reset()  # This counts that batch as completed.
     elif is_counted and batches.batch_progress.is_last_batch and loop._data_fetcher.batches:
         loop.epoch_progress.increment_completed()  # What comes after a last batch belongs to the next epoch.
-    elif not is_between_epochs:
+    elif not (is_between_epochs or (is_after_fit and batches.batch_progress.is_last_batch)):
         if is_counted:  # With `max_steps`, Lightning enters the saved epoch again, and counts it again at its end.
             loop.epoch_progress.total.processed -= 1
             loop.epoch_progress.current.processed -= 1
@@ -223,6 +229,22 @@ class _Resume:
         """Whether an unbroken job would have made its loaders anew for this epoch."""
         every = self.trainer.reload_dataloaders_every_n_epochs
         return bool(every) and self.trainer.current_epoch % every == 0 and not self.is_left_to_data
+
+
+def _reopen_cut_epoch(trainer: Any, checkpoint: dict[str, Any]) -> None:
+    """A `fit` that stops within an epoch counts it, and with `max_steps` its rest would get the next one's number.
+
+    The epoch's closing hooks have run, so it gets the counts with which Lightning calls its opening hooks again.
+    """
+    loop = checkpoint["loops"]["fit_loop"]
+    epochs, batches = loop["epoch_progress"], loop["epoch_loop.batch_progress"]
+    is_after_fit = epochs["total"]["completed"] == epochs["total"]["ready"] and epochs["current"]["completed"]
+    is_cut = batches["current"]["ready"] and not batches["is_last_batch"]
+    fetches_by_itself = is_param_in_hook_signature(trainer.lightning_module.training_step, "dataloader_iter", True)
+    if is_after_fit and is_cut and checkpoint.get("global_step", 0) < trainer.max_steps and not fetches_by_itself:
+        for counts in epochs["total"], epochs["current"]:
+            for name in "started", "processed", "completed":
+                counts[name] -= 1
 
 
 def _pending(trainer: Any) -> _Resume | None:
