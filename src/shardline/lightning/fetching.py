@@ -2,6 +2,7 @@
 
 import copy
 import itertools
+from collections.abc import Iterator
 from typing import Any, TypedDict
 
 from lightning.fabric.utilities.types import _Stateful
@@ -126,6 +127,8 @@ class Fetcher(_PrefetchDataFetcher):
             self.reset()
             generators.set({name: first[name] for name in first if skipped or name not in generators.own})
             self._skip_in_plain_loaders(trained - skipped)
+            if has_states:
+                self._resume_cycles(trained)
             self._fetch_ahead()
         count = sum(1 for _ in itertools.islice(iter(self._fetch, None), skipped))
         self.fetched -= count  # Lightning adds them by itself.
@@ -155,6 +158,20 @@ class Fetcher(_PrefetchDataFetcher):
                     mode._consumed[number], mode.iterators[number] = True, iter(loader)
                     next(mode.iterators[number])
 
+    def _resume_cycles(self, trained: int) -> None:
+        """Lightning begins a shorter loader again by itself, until each loader has ended once."""
+        mode = self.combined_loader._iterator
+        if not isinstance(mode, _MaxSizeCycle):
+            return
+        has_ended = list(mode._consumed)
+        for number, loader in enumerate(mode.iterables):
+            if is_torchdata_s(loader):
+                has_ended[number] = 0 < getattr(mode.iterators[number], "_num_yielded", trained) < trained
+            if _has_lasting_state(loader) and len(mode.iterables) > 1:
+                mode.iterators[number] = _forgetting_at_end(loader, mode.iterators[number])
+        if not all(has_ended):  # Counts begin anew in a state that was taken after `fit`.
+            mode._consumed = has_ended
+
     def _fetch_ahead(self) -> None:
         """Without a length, only that tells which batch is the last."""
         if self.length is None:
@@ -170,9 +187,18 @@ def is_torchdata_s(loader: Any) -> bool:
     return any(each.__module__.startswith("torchdata.") for each in type(loader).__mro__)
 
 
-def _forget_lasting_state(loader: Any) -> None:
+def _has_lasting_state(loader: Any) -> bool:
     """A Hugging Face stream begins every pass at the state that it once loaded, as do its copies in kept workers."""
-    if is_torchdata_s(loader) and type(loader.dataset).__module__ == "datasets.iterable_dataset":
+    return is_torchdata_s(loader) and type(getattr(loader, "dataset", None)).__module__ == "datasets.iterable_dataset"
+
+
+def _forgetting_at_end(loader: Any, batches: Iterator[Any]) -> Iterator[Any]:
+    yield from batches
+    _forget_lasting_state(loader)
+
+
+def _forget_lasting_state(loader: Any) -> None:
+    if _has_lasting_state(loader):
         loader.dataset.load_state_dict(None)
         loader._iterator, loader._initial_iter_for_state_dict, loader.next_iter_state = None, False, None
 
