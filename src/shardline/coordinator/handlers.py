@@ -263,9 +263,9 @@ class Handlers(abc.ABC):
                 if snapshot and is_committed_or_passed(self._records.run(run), snapshot):
                     return operator_api.Flushed(True)
                 return await self._readers.await_rescue(run, step, partial(self._launches, run))
-            case operator_api.CheckImport(run, step):
+            case operator_api.CheckImport(run, step, waited_seconds):
                 guard = ImportGuard(lambda: {token: each.missing for token, each in self._launches(run).items()})
-                return guard.check(self._records.run(run), step)
+                return guard.check(self._records.run(run), step, waited_seconds)
             case query_api.ListSteps(run, only_spared=True):
                 return query_api.Steps(rules.spared_steps(self._records.run(run)))
             case query_api.ListSteps(run):

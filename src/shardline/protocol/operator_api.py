@@ -265,6 +265,7 @@ class CheckImport(Message):
 
     run: str
     step: int
+    waited_seconds: float = 0
 
 
 class Flushed(Message):

@@ -6,7 +6,6 @@ import sys
 
 import numpy as np
 import pytest
-from open_bugs import beside_a_control, demand
 
 from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.agent.save.upload import Uploader
@@ -119,7 +118,7 @@ def test_an_import_waits_only_a_minute_for_hosts_that_are_gone():
     tell(script, SHAPE)
 
 
-@beside_a_control("has_new_leader", False, True, reason="It gives them the minute that is meant for a held snapshot.")
+@pytest.mark.parametrize("has_new_leader", [False, True])
 def test_an_import_does_not_wait_a_minute_for_the_lost_hosts_of_an_unmirrored_job(has_new_leader):
     async def script(story):
         story.start(*story.servers)
@@ -136,7 +135,7 @@ def test_an_import_does_not_wait_a_minute_for_the_lost_hosts_of_an_unmirrored_jo
 
     in_time = []
     tell(script, SHAPE)
-    demand(all(in_time), "The import still waited after 45 s.")
+    assert all(in_time), "The import still waited after 45 s."
 
 
 @pytest.mark.parametrize("seconds", [30, 90])

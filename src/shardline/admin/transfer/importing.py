@@ -16,7 +16,7 @@ from shardline.errors import InvalidInputError, NotSavedError, RefusedError, Una
 from shardline.format.records import Attempt, SaveId, SaveOutcome
 from shardline.format.segments import Scattered, Segment
 from shardline.format.tables import pack_layout
-from shardline.limits import MIB, SECTION_BYTES, SILENT_HOLDER_SECONDS
+from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import PER_RANK, VALUE
 from shardline.plan.layout import sizes_of
 from shardline.plan.save import segment_starts
@@ -159,10 +159,8 @@ class Importer:
 
 
 async def _require_no_later_snapshot(leader: LeaderClient, run: str, step: int) -> None:
-    deadline = clock.now() + SILENT_HOLDER_SECONDS
-    while not (reply := await leader.call(CheckImport(run, step), Flushed)).is_done:
-        if clock.now() > deadline:
-            raise RefusedError(reply.reason)
+    began = clock.now()
+    while not (await leader.call(CheckImport(run, step, clock.now() - began), Flushed)).is_done:
         await asyncio.sleep(_LOOK_SECONDS)
 
 

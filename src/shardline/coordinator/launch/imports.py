@@ -6,7 +6,7 @@ from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
 from shardline.format.records import Run
-from shardline.limits import SILENT_HOLDER_SECONDS
+from shardline.limits import LOST_HOST_SECONDS, SILENT_HOLDER_SECONDS
 from shardline.protocol.operator_api import Flushed
 
 Watched = Mapping[str, Missing]
@@ -32,15 +32,18 @@ class ImportGuard:
     def __init__(self, watched: Callable[[], Watched]) -> None:
         self._watched = watched
 
-    def check(self, run: Run, step: int) -> Flushed:
-        """Answer `CheckImport`."""
+    def check(self, run: Run, step: int, waited_seconds: float) -> Flushed:
+        """Answer `CheckImport`. Silent hosts get as long as a restore would give them, and then it is refused."""
         try:
             self.require_no_later_snapshot(run, rules.Intent(is_import=True), step)
         except rules.NotContinuingError as error:
             raise RefusedError(str(error)) from None
         for token, newest in snapshots_beyond(run, self._watched(), step):
             if newest is None:
-                return Flushed(False, reason=_describe_unheard(run, token, step))
+                reason, launch = _describe_unheard(run, token, step), rules.find_launch(run, token)
+                if waited_seconds > (LOST_HOST_SECONDS if launch and launch.is_unmirrored else SILENT_HOLDER_SECONDS):
+                    raise RefusedError(reason)
+                return Flushed(False, reason=reason)
         return Flushed(True)
 
     def awaits_hosts(self, run: Run, intent: rules.Intent, since: float, now: float) -> bool:
