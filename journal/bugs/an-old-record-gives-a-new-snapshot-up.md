@@ -17,4 +17,6 @@ An independent tester found two ways, on real processes. In each a restart gave 
 
 **A second tester** showed that this missed a snapshot which an earlier leader had staged. So the record now counts only the waits of restarts, and an evaluator's or a `flush`'s minute begins anew under each leader.
 
+That tester also saw the leader grow by 56 KiB a second while an admission waited. The work that goes on during a write began the same write again, ten times a second. It now leaves such a snapshot to the launch's loop, and the first test counts the tasks.
+
 **Still open.** A restart's count cannot be cleared in an outage either. `test_holders_that_have_called_in_an_outage_get_a_new_minute` has the reader as its control, and the restart as an expected failure.

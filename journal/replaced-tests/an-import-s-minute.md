@@ -14,4 +14,4 @@ The bound is now 65 s if all jobs are over, and every command that still runs is
 
 **Yes, so the change is reverted.** The store must carry on without data that can be recomputed, and the minute is agreed only for the holders of a held snapshot. A job with `mirror=False` has only staged ones, which a restore gives up after 10 s. An import that waits a minute for them passed the new check and failed the old one.
 
-`test_an_import_does_not_wait_a_minute_for_the_lost_hosts_of_an_unmirrored_job` has the story as an expected failure.
+`test_an_import_does_not_wait_a_minute_for_the_lost_hosts_of_an_unmirrored_job` has the story, and passes since [the fix](../bugs/an-import-waits-a-minute-for-unmirrored-hosts.md).

@@ -99,7 +99,10 @@ def test_no_snapshot_is_held_while_the_record_has_an_earlier_silence_of_its_host
         await asyncio.sleep(5)
         cluster.network.cuts.clear()
         cluster.network.retransmit()
-        await asyncio.sleep(60)
+        await asyncio.sleep(50)
+        tasks = len(asyncio.all_tasks())
+        await asyncio.sleep(20)
+        assert len(asyncio.all_tasks()) < tasks + 50, "the leader piles up tasks that await the same write"
         assert len(job.outcomes) == 2 * len(holders), "the next leader would give this snapshot only 10 s"
         for name in cluster.nodes:
             cluster.start(name)

@@ -141,6 +141,8 @@ class Saves:
         """Do the part of `advance` that needs no change to the record. It may be called while `advance` awaits one."""
         if self.ledger.record.takes_snapshots:
             for save in list(self.ledger.live.values()):
+                if save.state is StateOnLeader.COLLECTING and self.uploads.does_admission_write():
+                    continue
                 if save.is_snapshot and not (save.committing or save is self._advancing or self.ledger.is_open(save)):
                     await self._step(save)
             self._mirror_snapshots()

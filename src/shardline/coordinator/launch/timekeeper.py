@@ -130,8 +130,12 @@ class Timekeeper:
             await self._ledger.update(lambda run: hosts.set_silence(run, record.token, seconds))
             self._is_recording = False
 
+    @property
+    def may_have_recorded_silence(self) -> bool:
+        return self._is_recording or self._ledger.record.silent_seconds > 0
+
     async def clear_silence(self) -> None:
-        if self._is_recording or self._ledger.record.silent_seconds:
+        if self.may_have_recorded_silence:
             await self._ledger.update(lambda run: hosts.set_silence(run, self._ledger.launch.token, 0))
         self._is_record_refuted = False
 
@@ -255,7 +259,7 @@ class Timekeeper:
     def _note_life(self, now: float) -> None:
         if self._shows_life(now):
             self._unrecorded_seconds = 0.0
-            self._is_record_refuted |= self._is_recording or self._ledger.record.silent_seconds > 0
+            self._is_record_refuted |= self.may_have_recorded_silence
 
     def _end_silence_if_broken(self, now: float) -> None:
         self._note_life(now)

@@ -88,8 +88,16 @@ class Uploads:
 
     async def record_memory_folders(self) -> None:
         """An agent may have come back with one, at its old address. Its death then no longer ends its copies."""
-        if self._ledger.record.dies_with_agents and not all(m.lacks_files for m in self._membership.members.values()):
+        if self._has_an_unrecorded_folder():
             await self._ledger.update(lambda run: hosts.note_memory_folder(run, self._ledger.launch.token))
+
+    def _has_an_unrecorded_folder(self) -> bool:
+        members = self._membership.members.values()
+        return self._ledger.record.dies_with_agents and not all(each.lacks_files for each in members)
+
+    def does_admission_write(self) -> bool:
+        is_drained = self._may_be_drained or self._ledger.record.is_drained
+        return is_drained or self._timekeeper.may_have_recorded_silence or self._has_an_unrecorded_folder()
 
     async def record_if_going_on(self) -> None:
         """A job that has outlived its agents must not need a write for its next snapshot: an outage may come."""
