@@ -39,6 +39,9 @@ class Coordinator(Protocol):
 
     def is_idle(self) -> bool: ...
 
+    async def finish_changes(self) -> None:
+        """Return once the storage has what it has decided so far, or has failed to take that in time."""
+
     @property
     def is_stuck(self) -> bool: ...
 
@@ -133,6 +136,8 @@ class Offices:
         return await self._open(launch, None, lambda _: begin(), is_private=True)
 
     async def close(self) -> None:
+        """The decision that has let this agent stop may not be stored yet. The next leader would wait for it again."""
+        await asyncio.gather(*(each.coordinator.finish_changes() for each in self._offices.values()))
         await self._background.close()
 
     async def _open(

@@ -228,6 +228,9 @@ class RunCoordinator:
     def is_tidy(self) -> bool:
         return self._tidying.is_idle and self._keeper.is_idle()
 
+    async def finish_changes(self) -> None:
+        await self._records.finish_changes()
+
     async def until(self, condition: Callable[[], bool]) -> None:
         while not (condition() or self.failure):
             await asyncio.sleep(_IDLE_LOOK_SECONDS)

@@ -125,7 +125,7 @@ class LogRecords:
 
     async def change(self, rule: Callable[[Entry], T], caller_repeats: bool = False, writes_anyway: bool = False) -> T:
         """Like `update`, for the whole record."""
-        async with self._turn(CALLER_SECONDS + _TURNS_AWAITED * self._turn_seconds if caller_repeats else None):
+        async with self._turn(self._callers_seconds if caller_repeats else None):
             while True:
                 before, draft = self.entry, copy_of(self.entry)
                 # A refusal, and a rule that finds nothing to do, are answers too. They must not be of an old record.
@@ -139,6 +139,17 @@ class LogRecords:
                 writes = writes_anyway or draft != before
                 if await (self._append(before, draft) if writes else self._is_newest(before)):
                     return result
+
+    async def finish_changes(self) -> None:
+        """Wait for the changes that have been asked for so far, for as long as a caller would wait behind them."""
+        if not self.is_stuck:
+            with contextlib.suppress(UnavailableError):
+                async with self._turn(self._callers_seconds):
+                    pass
+
+    @property
+    def _callers_seconds(self) -> float:
+        return CALLER_SECONDS + _TURNS_AWAITED * self._turn_seconds
 
     def _sign(self, before: Entry, draft: Entry) -> None:
         """A launch is ours if we admit it. And any record of ours shows that we live."""
