@@ -88,3 +88,22 @@ def test_launches_that_come_before_a_store_s_first_start_wait_for_it(order: tupl
         assert await story.restore() == 1
 
     tell(script, Shape(domains=3, hosts=2))
+
+
+def test_a_voter_whose_seat_is_still_being_moved_vouches_for_two_old_disks() -> None:
+    async def script(story: Story) -> None:
+        await story.begin()
+        first, leaving, last = voters_in_the_catalog(story)
+        old = {name: story.image(name) for name in (first, last)}
+        await story.commit()
+        story.set_disks([leaving], is_read_only=True)
+        story.job(Action("restore"), read_only=True)  # the leader notices at its next write
+        await story.until_sent(lambda *_: leaving not in voters_in_the_catalog(story), lambda: story.kill(first, last))
+        story.set_disks([leaving], is_read_only=False)
+        for name, image in old.items():
+            story.replace_disk(name, image)
+        story.start(*old)
+        await story.commit(45)
+        assert [await story.restore(step) for step in (1, 2, 3)] == [1, 2, 3]
+
+    tell(script, Shape(domains=3, disks=3))

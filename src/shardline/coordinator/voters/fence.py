@@ -38,6 +38,7 @@ class Voters:
     ) -> None:
         self.names: list[str] = []
         self.replicas = Replicas(client, registry, self.confirm)
+        self.replicas.durable_voters = lambda: self.names
         self._next_names: list[str] = []
         """They differ from `names` while a change of the list is not yet durable. Everything then needs both."""
         self._registry = registry

@@ -76,6 +76,8 @@ class Replicas:
         self.in_doubt: set[str] = set()
         """Those of them that have a witness, but whose own steps may be all that can still be read."""
         self.is_readable: Callable[[SaveId, Checkpoint], Awaitable[bool]] = lambda *_: asyncio.sleep(0, False)
+        self.durable_voters: Callable[[], list[str]] = list
+        """One that is losing its seat is among them until a majority has stored that."""
         self._client = client
         self._registry, self._admission = registry, registry.admission
         self._confirm = confirm
@@ -204,7 +206,8 @@ class Replicas:
         """
         since = self.put_back.setdefault(node.name, clock.now())
         voters = migration.store_in(self.copies[STORE_KEY]).voters
-        heard = (each for each in self.of(voters) if each.origin.life == each.node.origin.life)
+        seated = self.of({*voters, *self.durable_voters()})
+        heard = (each for each in seated if each.origin.life == each.node.origin.life)
         witnesses = {each.node.name for each in heard if each.node.asked_at > since and each.is_ahead_of(listing)}
         runs = (listing.stamps.keys() & self.copies.keys()) - {STORE_KEY}
         if witnesses and not majority.has_majority(voters, witnesses) and await self.run_at_stake(node, runs):
