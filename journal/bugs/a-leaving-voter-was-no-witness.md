@@ -8,6 +8,6 @@ The simulator found it, in seed 100003404 of 68592f9c.
 
 **Fix.** A voter of the last durable list is a witness too, as it was before the move began. It makes no majority, so the old disks still give up no step for one that cannot be read.
 
-**Test.** `test_a_voter_whose_seat_is_still_being_moved_vouches_for_two_old_disks` in `tests/simulation/cases/test_unsettled_stores.py`.
+**Test.** `test_a_voter_whose_seat_is_still_being_moved_vouches_for_two_old_disks` in `tests/simulation/cases/test_unsettled_stores.py`. On real processes, a store of six nodes still waited before the fix, and restores and commits with it.
 
 **Limit.** Once the shorter list is durable, and until the seat is filled, two old disks are all the voters. The leader then takes them for a backup, as before.
