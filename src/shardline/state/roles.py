@@ -4,7 +4,7 @@ Each rank saves its own copy of those. A rank's role is the set of arrays that i
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from functools import cache
 from itertools import combinations
 from typing import Any
@@ -25,7 +25,8 @@ class ValuesOfRanks:
         entries: Sequence[RankEntry],
         trees: Mapping[str, Tree],
         held_names: Iterable[str],
-        objects: Container[str],
+        objects: Mapping[str, object],
+        layer_types: tuple[type, ...],
         own: RankEntry | None,
     ) -> None:
         """`own` is what the rank of this number saved, if the world size is the same."""
@@ -38,7 +39,7 @@ class ValuesOfRanks:
         roles = [joined(*map(in_parts.__getitem__, entry.trees)) for entry in entries]
         held = frozenset(arrays.intersection(held_names))
         own_role = joined(*map(in_parts.__getitem__, own.trees)) if own else None
-        if own_role and _only_reads_besides(held, own_role, objects):
+        if own_role and _only_reads_besides(held, own_role, objects, layer_types):
             held &= own_role
         self._akin = _akin(held, set(roles))
         self.is_shared = sum(map(self._akin.__contains__, roles)) > len(self._akin)
@@ -76,11 +77,16 @@ def _are_alike(left: Role, right: Role) -> bool:
     return left <= right or right <= left
 
 
-def _only_reads_besides(held: Role, saved: Role, objects: Container[str]) -> bool:
-    """Whether the rank has no new layer. A layer is in an object, beside the rank's others, or in place of one."""
+def _only_reads_besides(held: Role, saved: Role, objects: Mapping[str, object], layer_types: tuple[type, ...]) -> bool:
+    """Whether the rank has no new layer.
+
+    A layer is beside the rank's others, in place of one, in an object like theirs, or in one of `layer_types`.
+    """
+    kinds = (*layer_types, *{type(objects[each]) for name in saved for each in beginnings(name) if each in objects})
+    layers = {name for name, each in objects.items() if isinstance(each, kinds)}
     entries = {name.partition(".")[0] for name in saved}
     if held.isdisjoint(saved) or any(
-        each in entries or each in objects for name in held - saved for each in beginnings(name)
+        each in entries or each in layers for name in held - saved for each in beginnings(name)
     ):
         return False
     return all(any(each in objects for each in beginnings(name)) for name in saved - held)  # a new optimizer is empty

@@ -1,7 +1,7 @@
 """Gives an object the plain values of its own role on another layout, and refuses to choose among several."""
 
 import logging
-from collections.abc import Container, Iterable
+from collections.abc import Container, Iterable, Mapping
 from functools import cached_property
 from typing import Any, NamedTuple
 
@@ -40,7 +40,7 @@ class Reader(NamedTuple):
 
 
 class DifferingValues:
-    def __init__(self, template: Template, reader: Reader, held_names: list[str], objects: Container[str]) -> None:
+    def __init__(self, template: Template, reader: Reader, held_names: list[str], objects: Mapping[str, Any]) -> None:
         self._objects = objects
         self._pinned, self._saved, self._reader, self._held_names = template.pinned, template.saved, reader, held_names
         self._is_resized = reader.world_size != template.pinned.world_size
@@ -80,4 +80,4 @@ class DifferingValues:
         trees = {name: Tree.unpack(data) for name, data in packed.items()}
         has_own = not self._is_resized and len(entries) == self._reader.world_size
         own = entries[self._reader.rank] if has_own else None
-        return ValuesOfRanks(self._saved.listing, entries, trees, self._held_names, self._objects, own)
+        return ValuesOfRanks(self._saved.listing, entries, trees, self._held_names, self._objects, (Module, Optimizer), own)

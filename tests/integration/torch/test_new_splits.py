@@ -151,20 +151,25 @@ def test_layers_of_several_stages_share_a_scheduler_only_if_just_their_rates_dif
         rates_on(healthy, run, [[0, 3]], ["own decay"], False)
 
 
-def restore_what_another_stage_saved_besides(store, run):
+def restore_what_another_stage_saved_besides(store, run, is_in_object):
+    def best(tensor):
+        return {"best": Holder({"loss": tensor}) if is_in_object else tensor}
+
     rank = dist.get_rank()
     state = {"model": nn.ModuleDict({str(rank): nn.Linear(2, 2)}), "meter": Holder({"sum": 10 + rank})}
     state["optimizer"], fresh = (torch.optim.Adam(state["model"].parameters()) for _ in range(2))
     state["model"][str(rank)](torch.ones(2)).sum().backward()
     state["optimizer"].step()
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
-        ckpt.commit(1, state | ({} if rank else {"best": torch.ones(1)}))
-        ckpt.restore(state | {"optimizer": fresh, "meter": (meter := Holder(None)), "best": torch.zeros(1)})
+        ckpt.commit(1, state | ({} if rank else best(torch.ones(1))))
+        ckpt.restore(state | {"optimizer": fresh, "meter": (meter := Holder(None))} | best(torch.zeros(1)))
     return meter.state["sum"]
 
 
-def test_a_stage_keeps_its_values_though_it_reads_a_tensor_that_only_another_saved(healthy):
-    assert on_ranks(healthy, 2, restore_what_another_stage_saved_besides, secrets.token_hex(8)) == [10, 11]
+@pytest.mark.parametrize("is_in_object", [False, True])
+def test_a_stage_keeps_its_values_though_it_reads_a_tensor_that_only_another_saved(healthy, is_in_object):
+    run = secrets.token_hex(8)
+    assert on_ranks(healthy, 2, restore_what_another_stage_saved_besides, run, is_in_object) == [10, 11]
 
 
 def save_places(store, run):
