@@ -96,6 +96,30 @@ class OpenedByHookWithEpoch(Sized):
         yield from self.read()
 
 
+class Wrapping(Sized):
+    def __iter__(self):
+        while True:
+            self.place, self.first = self.first % 4, self.first + 1
+            yield torch.tensor([self.rows[self.place]])
+
+
+class Endless(Exact):
+    __len__ = Sized.__len__
+
+    def __iter__(self):
+        while True:
+            self.place, self.first = self.first, self.first + 1
+            yield torch.tensor([self.place])
+
+
+class LongerThanItSays(Exact):
+    __len__ = Sized.__len__
+
+
+class SizedLagging(Lagging):
+    __len__ = Sized.__len__
+
+
 class Reading(Net):
     def on_train_epoch_start(self):
         if isinstance(dataset := getattr(self.trainer.train_dataloader, "dataset", None), Sized):
@@ -117,6 +141,11 @@ LOADERS = {
     "alternating rows": lambda: StatefulDataLoader(Exact([0, 1] * 2), None),
     "one row": lambda: Lagging([7]),
     "sized": lambda: StatefulDataLoader(Sized(), None),
+    "wrapping": lambda: StatefulDataLoader(Wrapping(), None),
+    "endless": lambda: StatefulDataLoader(Endless(), None),
+    "endless in a kept worker": lambda: StatefulDataLoader(Endless(), None, num_workers=1, persistent_workers=True),
+    "longer than it says": lambda: StatefulDataLoader(LongerThanItSays(range(9)), None),
+    "sized and lagging": lambda: StatefulDataLoader(SizedLagging(), None),
     "reset by a hook": lambda: StatefulDataLoader(ResetByHook(), None),
     "opened by a hook": lambda: StatefulDataLoader(OpenedByHook(None), None),
     "opened by a hook, with its epoch": lambda: StatefulDataLoader(OpenedByHookWithEpoch(), None),
@@ -178,6 +207,19 @@ def test_an_epoch_s_only_batch_may_begin_the_next(job):
 @open_bug("A random batch and then the end may also be a new epoch of one batch.")
 def test_the_epoch_after_a_random_last_batch_is_whole(job):
     resumed, unbroken = read_in_parts(job, "own noisy", "batch", [4])
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
+@pytest.mark.parametrize("saves", ["batch", "snapshot"])
+@pytest.mark.parametrize("loader", ["endless", "wrapping", "longer than it says", "sized and lagging"])
+def test_a_stream_with_a_length_keeps_the_next_epoch_s_first_batch(job, loader, saves):
+    resumed, unbroken = read_in_parts(job, loader, saves, [4])
+    assert resumed == unbroken
+
+
+@open_bug("The read that ends the saved pass is not undone in a worker.")
+def test_so_does_one_in_a_kept_worker(job):
+    resumed, unbroken = read_in_parts(job, "endless in a kept worker", "batch", [4])
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")
 
 

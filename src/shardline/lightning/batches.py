@@ -16,7 +16,8 @@ from lightning.pytorch.utilities.signature_utils import is_param_in_hook_signatu
 from torch.utils.data import IterableDataset
 
 from shardline.lightning.draws import Generators
-from shardline.lightning.fetching import Fetcher, Order, is_torchdata_s
+from shardline.lightning.fetching import Fetcher, Order
+from shardline.lightning.passes import has_stateful_dataset_here, read_to_end
 
 BETWEEN_EPOCHS = "shardline_between_epochs"
 """The key that marks the checkpoint of a snapshot after an epoch."""
@@ -181,14 +182,14 @@ class _Resume:
             return
         loaders = (each for each in combined.flattened if isinstance(each, _Stateful))
         for loader, state in zip(loaders, self.states, strict=False):
-            if is_torchdata_s(loader) and not loader.num_workers and isinstance(loader.dataset, _Stateful):
+            if has_stateful_dataset_here(loader):
                 loader.load_state_dict(state)
                 with Generators(combined.flattened).borrowed():
                     batches = loader._get_iterator()
                     is_open_stream = isinstance(loader.dataset, IterableDataset) and not batches._finished
                     if is_open_stream and batches._num_yielded == sized_len(loader):
                         try:
-                            next(batches, None)
+                            read_to_end(loader, batches, state)
                         except Exception:  # It needs the hooks first. `_end_pass` reads it again, and lets it raise.
                             continue
                         batches = None
@@ -222,7 +223,7 @@ class _Resume:
                 batches = iter(loader)
                 is_at_end = getattr(batches, "_num_yielded", -1) == sized_len(loader)
                 if is_at_end or getattr(getattr(loader, "sampler", None), "next_yielded", None):
-                    next(batches, None)
+                    read_to_end(loader, batches, state)
                 _set_sampler_epoch(loader, loop.epoch_progress.current.processed)
 
     def _has_new_loaders(self) -> bool:

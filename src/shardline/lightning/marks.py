@@ -15,11 +15,11 @@ Marks = dict[str, bytes]
 
 def marks_of(changes: dict[str, tuple[Any, Any]]) -> Marks:
     """Return a mark for each value before and after a fetch. One that has not changed could fit any fetch."""
-    digests = {name: (_digest(before), _digest(after)) for name, (before, after) in changes.items()}
+    digests = {name: (digest_of(before), digest_of(after)) for name, (before, after) in changes.items()}
     return {name: before + after for name, (before, after) in digests.items() if before != after}
 
 
-def _digest(value: Any) -> bytes:
+def digest_of(value: Any) -> bytes:
     digest = hashlib.sha256()
     for part in _parts(value, ()):
         digest.update(part)
