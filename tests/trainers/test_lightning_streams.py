@@ -11,7 +11,7 @@ from torchdata.stateful_dataloader import StatefulDataLoader
 
 from shardline.lightning import LATEST
 from trainers import lightning_parts
-from trainers.lightning_parts import Death, Net, make_trainer
+from trainers.lightning_parts import Death, Net, data, make_trainer
 
 job, parent_of_jobs = lightning_parts.job, lightning_parts.parent_of_jobs
 
@@ -120,6 +120,11 @@ class SizedLagging(Lagging):
     __len__ = Sized.__len__
 
 
+class Unsized(Sized):
+    def __len__(self):
+        raise TypeError
+
+
 class Reading(Net):
     def on_train_epoch_start(self):
         if isinstance(dataset := getattr(self.trainer.train_dataloader, "dataset", None), Sized):
@@ -141,6 +146,7 @@ LOADERS = {
     "alternating rows": lambda: StatefulDataLoader(Exact([0, 1] * 2), None),
     "one row": lambda: Lagging([7]),
     "sized": lambda: StatefulDataLoader(Sized(), None),
+    "unsized": lambda: StatefulDataLoader(Unsized(), None),
     "wrapping": lambda: StatefulDataLoader(Wrapping(), None),
     "endless": lambda: StatefulDataLoader(Endless(), None),
     "endless in a kept worker": lambda: StatefulDataLoader(Endless(), None, num_workers=1, persistent_workers=True),
@@ -164,8 +170,9 @@ def read(loader, saves, options, count=None, path=LATEST):
     deaths = [Death("on_train_batch_start", count + 1, "raise")] if count else []
     ours = {"snapshot_every": 1 if saves == "snapshot" else None}
     trainer = make_trainer(saver, *deaths, is_stock=not path, ours=ours, **{"max_epochs": 3} | options)
+    validation = data() if "val_check_interval" in options else None
     with contextlib.suppress(InterruptedError):
-        trainer.fit(model := Reading(), LOADERS[loader](), ckpt_path=path)
+        trainer.fit(model := Reading(), LOADERS[loader](), validation, ckpt_path=path)
     return model.batches
 
 
@@ -196,6 +203,12 @@ def test_a_batch_that_an_exception_has_cut_short_comes_again(job):
 @pytest.mark.parametrize(("saves", "options"), [("batch", {}), ("snapshot", {}), ("epoch", {"max_steps": 99})])
 def test_the_epoch_after_a_saved_last_batch_is_whole(job, loader, saves, options):
     resumed, unbroken = read_in_parts(job, loader, saves, [4], **options)
+    assert resumed == unbroken
+
+
+@pytest.mark.parametrize("loader", ["unsized", "wrapping"])
+def test_a_save_at_the_last_batch_s_validation_does_not_undo_the_next_epoch(job, loader):
+    resumed, unbroken = read_in_parts(job, loader, "epoch", [4], val_check_interval=2)
     assert resumed == unbroken
 
 

@@ -225,6 +225,9 @@ class _Resume:
                 if is_at_end or getattr(getattr(loader, "sampler", None), "next_yielded", None):
                     read_to_end(loader, batches, state)
                 _set_sampler_epoch(loader, loop.epoch_progress.current.processed)
+            elif state[_FINISHED] and has_stateful_dataset_here(loader) and loader._iterator is None:
+                # This gives the dataset its state now, so that it cannot undo the next epoch's hooks.
+                loader._iterator, loader._initial_iter_for_state_dict = loader._get_iterator(), True
 
     def _has_new_loaders(self) -> bool:
         """Whether an unbroken job would have made its loaders anew for this epoch."""
