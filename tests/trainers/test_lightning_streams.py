@@ -5,7 +5,7 @@ import contextlib
 import pytest
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
-from open_bugs import demand, open_bug
+from open_bugs import beside_a_control, demand, open_bug
 from torch.utils.data import IterableDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
 
@@ -169,10 +169,12 @@ def read(loader, saves, options, count=None, path=LATEST):
     saver = ModelCheckpoint(f"top-{path}", **SAVES[saves])
     deaths = [Death("on_train_batch_start", count + 1, "raise")] if count else []
     ours = {"snapshot_every": 1 if saves == "snapshot" else None}
-    trainer = make_trainer(saver, *deaths, is_stock=not path, ours=ours, **{"max_epochs": 3} | options)
+    options = {"max_epochs": 3} | options
+    model_type = options.pop("model_type", Reading)
+    trainer = make_trainer(saver, *deaths, is_stock=not path, ours=ours, **options)
     validation = data() if "val_check_interval" in options else None
     with contextlib.suppress(InterruptedError):
-        trainer.fit(model := Reading(), LOADERS[loader](), validation, ckpt_path=path)
+        trainer.fit(model := model_type(), LOADERS[loader](), validation, ckpt_path=path)
     return model.batches
 
 
@@ -246,4 +248,16 @@ def test_a_stream_with_a_length_keeps_what_a_hook_has_set(job, loader, saves):
 @open_bug("A stream that cannot be read before the hook gets its state again after it.")
 def test_so_does_one_that_the_hook_must_open(job):
     resumed, unbroken = read_in_parts(job, "opened by a hook, with its epoch", "snapshot", [4])
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
+class Estimating(Reading):
+    def configure_optimizers(self):
+        assert self.trainer.estimated_stepping_batches
+        return super().configure_optimizers()
+
+
+@beside_a_control("model_type", Reading, Estimating, reason="Lightning sets up the data before it has the states.")
+def test_a_loader_gets_its_state_though_the_model_has_estimated_its_steps(job, model_type):
+    resumed, unbroken = read_in_parts(job, "own lagging", "batch", [2], max_steps=99, model_type=model_type)
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")
