@@ -80,4 +80,6 @@ class DifferingValues:
         trees = {name: Tree.unpack(data) for name, data in packed.items()}
         has_own = not self._is_resized and len(entries) == self._reader.world_size
         own = entries[self._reader.rank] if has_own else None
-        return ValuesOfRanks(self._saved.listing, entries, trees, self._held_names, self._objects, (Module, Optimizer), own)
+        return ValuesOfRanks(
+            self._saved.listing, entries, trees, self._held_names, self._objects, (Module, Optimizer), own
+        )
