@@ -5,13 +5,13 @@ import contextlib
 import pytest
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
-from open_bugs import demand, open_bug
+from open_bugs import beside_a_control, demand, open_bug
 from torch.utils.data import IterableDataset
 from torchdata.stateful_dataloader import StatefulDataLoader
 
 from shardline.lightning import LATEST
 from trainers import lightning_parts
-from trainers.lightning_parts import Death, Net, make_trainer
+from trainers.lightning_parts import Death, Net, data, make_trainer
 
 job, parent_of_jobs = lightning_parts.job, lightning_parts.parent_of_jobs
 
@@ -96,6 +96,35 @@ class OpenedByHookWithEpoch(Sized):
         yield from self.read()
 
 
+class Wrapping(Sized):
+    def __iter__(self):
+        while True:
+            self.place, self.first = self.first % 4, self.first + 1
+            yield torch.tensor([self.rows[self.place]])
+
+
+class Endless(Exact):
+    __len__ = Sized.__len__
+
+    def __iter__(self):
+        while True:
+            self.place, self.first = self.first, self.first + 1
+            yield torch.tensor([self.place])
+
+
+class LongerThanItSays(Exact):
+    __len__ = Sized.__len__
+
+
+class SizedLagging(Lagging):
+    __len__ = Sized.__len__
+
+
+class Unsized(Sized):
+    def __len__(self):
+        raise TypeError
+
+
 class Reading(Net):
     def on_train_epoch_start(self):
         if isinstance(dataset := getattr(self.trainer.train_dataloader, "dataset", None), Sized):
@@ -117,6 +146,12 @@ LOADERS = {
     "alternating rows": lambda: StatefulDataLoader(Exact([0, 1] * 2), None),
     "one row": lambda: Lagging([7]),
     "sized": lambda: StatefulDataLoader(Sized(), None),
+    "unsized": lambda: StatefulDataLoader(Unsized(), None),
+    "wrapping": lambda: StatefulDataLoader(Wrapping(), None),
+    "endless": lambda: StatefulDataLoader(Endless(), None),
+    "endless in a kept worker": lambda: StatefulDataLoader(Endless(), None, num_workers=1, persistent_workers=True),
+    "longer than it says": lambda: StatefulDataLoader(LongerThanItSays(range(9)), None),
+    "sized and lagging": lambda: StatefulDataLoader(SizedLagging(), None),
     "reset by a hook": lambda: StatefulDataLoader(ResetByHook(), None),
     "opened by a hook": lambda: StatefulDataLoader(OpenedByHook(None), None),
     "opened by a hook, with its epoch": lambda: StatefulDataLoader(OpenedByHookWithEpoch(), None),
@@ -134,9 +169,12 @@ def read(loader, saves, options, count=None, path=LATEST):
     saver = ModelCheckpoint(f"top-{path}", **SAVES[saves])
     deaths = [Death("on_train_batch_start", count + 1, "raise")] if count else []
     ours = {"snapshot_every": 1 if saves == "snapshot" else None}
-    trainer = make_trainer(saver, *deaths, is_stock=not path, ours=ours, **{"max_epochs": 3} | options)
+    options = {"max_epochs": 3} | options
+    model_type = options.pop("model_type", Reading)
+    trainer = make_trainer(saver, *deaths, is_stock=not path, ours=ours, **options)
+    validation = data() if "val_check_interval" in options else None
     with contextlib.suppress(InterruptedError):
-        trainer.fit(model := Reading(), LOADERS[loader](), ckpt_path=path)
+        trainer.fit(model := model_type(), LOADERS[loader](), validation, ckpt_path=path)
     return model.batches
 
 
@@ -170,6 +208,12 @@ def test_the_epoch_after_a_saved_last_batch_is_whole(job, loader, saves, options
     assert resumed == unbroken
 
 
+@pytest.mark.parametrize("loader", ["unsized", "wrapping"])
+def test_a_save_at_the_last_batch_s_validation_does_not_undo_the_next_epoch(job, loader):
+    resumed, unbroken = read_in_parts(job, loader, "epoch", [4], val_check_interval=2)
+    assert resumed == unbroken
+
+
 def test_an_epoch_s_only_batch_may_begin_the_next(job):
     resumed, unbroken = read_in_parts(job, "one row", "batch", [1])
     assert resumed == unbroken
@@ -178,6 +222,19 @@ def test_an_epoch_s_only_batch_may_begin_the_next(job):
 @open_bug("A random batch and then the end may also be a new epoch of one batch.")
 def test_the_epoch_after_a_random_last_batch_is_whole(job):
     resumed, unbroken = read_in_parts(job, "own noisy", "batch", [4])
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
+@pytest.mark.parametrize("saves", ["batch", "snapshot"])
+@pytest.mark.parametrize("loader", ["endless", "wrapping", "longer than it says", "sized and lagging"])
+def test_a_stream_with_a_length_keeps_the_next_epoch_s_first_batch(job, loader, saves):
+    resumed, unbroken = read_in_parts(job, loader, saves, [4])
+    assert resumed == unbroken
+
+
+@open_bug("The read that ends the saved pass is not undone in a worker.")
+def test_so_does_one_in_a_kept_worker(job):
+    resumed, unbroken = read_in_parts(job, "endless in a kept worker", "batch", [4])
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")
 
 
@@ -191,4 +248,16 @@ def test_a_stream_with_a_length_keeps_what_a_hook_has_set(job, loader, saves):
 @open_bug("A stream that cannot be read before the hook gets its state again after it.")
 def test_so_does_one_that_the_hook_must_open(job):
     resumed, unbroken = read_in_parts(job, "opened by a hook, with its epoch", "snapshot", [4])
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
+
+
+class Estimating(Reading):
+    def configure_optimizers(self):
+        assert self.trainer.estimated_stepping_batches
+        return super().configure_optimizers()
+
+
+@beside_a_control("model_type", Reading, Estimating, reason="Lightning sets up the data before it has the states.")
+def test_a_loader_gets_its_state_though_the_model_has_estimated_its_steps(job, model_type):
+    resumed, unbroken = read_in_parts(job, "own lagging", "batch", [2], max_steps=99, model_type=model_type)
     demand(resumed == unbroken, f"The jobs trained on {resumed}.")
