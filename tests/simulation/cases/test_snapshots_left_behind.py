@@ -6,6 +6,7 @@ import pytest
 from open_bugs import beside_a_control, demand
 
 from shardline.agent.save.upload import Uploader
+from shardline.coordinator.launch import saves
 from simulation.cases.test_outages import change_leader, restart, step_of
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
 from simulation.cluster import Shape
@@ -111,4 +112,25 @@ def test_no_step_commits_behind_a_restart_because_all_agents_have_paused(seconds
         await asyncio.sleep(20)
         demand(step == (await story.steps())[-1], f"the restart got step {step}, and a later one was committed")
 
+    tell(script, SHAPE)
+
+
+@pytest.mark.parametrize("mirror", [False, True])
+def test_no_rank_is_promised_a_snapshot_that_a_restart_has_passed_over_during_its_checks(monkeypatch, mirror):
+    async def compare_slowly(*arguments):
+        await asyncio.sleep(5)
+        await compare_copies(*arguments)
+
+    async def script(story):
+        story.start(*story.servers)
+        job = story.job(Action("snapshot"), Action("save"), Action("snapshot", 1), FOR_GOOD, ranks=2, mirror=mirror)
+        await outcomes(job, 2)
+        monkeypatch.setattr(saves, "compare_copies", compare_slowly)
+        await asyncio.sleep(2)
+        story.cluster.kill(f"{job.launch}/0")
+        step = await step_of(restart(story.cluster, story.history), story.history, 20)
+        await asyncio.sleep(20)
+        assert (step, job.outcomes[-1].split()[0]) in [(2, "failed"), (3, "held" if mirror else "staged")]
+
+    compare_copies = saves.compare_copies
     tell(script, SHAPE)

@@ -218,6 +218,8 @@ class Saves:
                 return None
         self.ledger.is_accepted |= save.is_snapshot
         if save.state is StateOnLeader.COLLECTING:  # a host's status may have moved it to STAGED during an await
+            if save.is_snapshot and save.is_given_up:  # or a restart may have gone on, and the next round fails it
+                return None
             if save.is_snapshot:  # or it would take the place of one that can commit
                 if (self.ledger.launch.run, save.attempt.step) in self._context.steps_being_kept.values():
                     return None
