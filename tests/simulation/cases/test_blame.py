@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from open_bugs import beside_a_control, demand
 
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import HostSaveState
@@ -80,3 +81,18 @@ def test_a_slow_rank_is_not_blamed_for_snapshots_that_failed_before_a_change_of_
         assert [each.split()[0].rstrip(":") for each in job.outcomes[2:]] == ["failed"] * 4 + ["committed"] * 2
 
     play(script, SHAPE)
+
+
+@beside_a_control("seconds", 0.2, 3, reason="The leader gives a rank only a second to follow the others' rollback.")
+def test_a_rank_may_follow_a_rollback_some_seconds_after_the_other_has_saved_again(seconds: float) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        quick = [Action("restore", only_by=0), Action("save", only_by=0)]
+        slow = [Action("save", 3, waits=False, only_by=1), Action("restore", seconds, only_by=1)]
+        actions = [Action("save"), *quick, *slow, Action("save", only_by=1)]
+        job = Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True, is_in_lockstep=False))
+        assert await job.changed.until(lambda: job.is_over, 30)
+        seen.extend(job.outcomes)
+
+    seen: list[str] = []
+    play(script, SHAPE)
+    demand(seen[-2:] == ["committed"] * 2, f"the second try has not committed: {seen}")
