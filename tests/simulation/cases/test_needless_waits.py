@@ -86,6 +86,29 @@ def test_they_do_if_the_old_disk_knows_the_last_leader_and_lacks_only_a_run_s_ch
     stories.tell(script, Shape(domains=3), is_audited=not commits)
 
 
+@pytest.mark.parametrize("has_committed", [False, True])
+@pytest.mark.parametrize("is_leader_new", [False, True])
+def test_old_disks_on_all_voters_stop_the_store_only_if_they_have_other_steps(is_leader_new, has_committed):
+    async def script(story):
+        await story.begin()
+        old = {name: story.image(name) for name in stories.nodes(0, 1, 2)}
+        await (story.commit() if has_committed else story.restore())
+        await asyncio.sleep(2)
+        for name, disk in old.items():
+            story.replace_disk(name, disk)
+        if is_leader_new:
+            story.restart("coordinator0")
+        story.start(*old)
+        await asyncio.sleep(30)
+        if has_committed:
+            assert "catalog_lost" in await story.problems() and story.serials_on("node0") == {1}
+        else:
+            assert await story.steps() == [1] and await story.restore(1) == 1
+            assert await story.commits(3)
+
+    stories.tell(script, Shape(domains=3), is_audited=not has_committed)
+
+
 @pytest.mark.parametrize("old_disks", [1, 2])
 def test_four_voters_serve_again_after_some_get_old_disks_and_another_has_missed_a_commit(old_disks):
     async def script(story):
