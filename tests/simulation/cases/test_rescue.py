@@ -90,3 +90,30 @@ def test_a_job_that_is_fenced_during_its_commit_hears_so_at_once() -> None:
         assert await new.changed.until(lambda: new.is_over, 30) and new.outcomes == ["committed"]
 
     play(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("read_only", [False, True])
+def test_a_restore_asks_for_the_commit_of_a_snapshot_that_a_new_leader_hears_of_late(read_only: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        hosts, network = list(cluster.hosts), cluster.network
+        cluster.hosts = hosts[:2]
+        actions = [Action("restore"), *(Action("snapshot", after_seconds=each) for each in (61, 1, 1e6))]
+        old = Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True, commit_every=60))
+        await asyncio.sleep(60)
+        network.cuts.append((set(hosts[:2]), set(cluster.nodes.values())))  # the upload of step 1 stays open
+        assert await old.on_outcome.until(lambda: old.outcomes == ["held"] * 4, 20)
+        for rank in range(2):  # the job hangs, so no worker's death asks for a commit
+            cluster.processes[f"{old.launch.name}/{rank}"].pause()
+        old.note_failure()
+        network.cuts.append((set(hosts[:2]), set(cluster.coordinators)))
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        cluster.hosts = hosts[2:]
+        new = Job(cluster, history, MODEL, Program([Action("restore")], 1, read_only=read_only))
+        await asyncio.sleep(4)
+        network.cuts.clear()
+        network.retransmit()
+        assert await new.changed.until(lambda: new.is_over, 15)
+        assert [each.version and each.version.step for each in history.restores if each.launch is new.launch] == [2]
+
+    play(script, Shape(domains=3, hosts=3))
