@@ -36,7 +36,7 @@ async def reader_out_of_reach(story):
     """It keeps its step through retention and an operator's `rm`, and the job keeps its leader."""
     saves = Action("save", 10), *(Action("save", 0.5) for _ in range(5))
     job = story.job(Action("restore"), *saves, keep_last=1, overwrite=True)
-    await story.until(lambda: any(story.restored(job)), 30, "a restore")
+    await story.until(lambda: any(step is not None for step in story.restored(job)), 30, "a restore")
     step, term = story.steps()[-1], story.entry.term
     reader, workers = await _stalled_reader(story)
     try:
