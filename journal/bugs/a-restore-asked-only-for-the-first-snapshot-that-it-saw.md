@@ -1,5 +1,7 @@
 # A restore waited for a commit that nobody had asked for
 
+**This is open.** Commit 5523e115 has the fix that is described below. It is not applied, since it may make a reader cause a needless commit, and neither a tester nor fresh seeds have tried it. The test is expected to fail.
+
 The simulator found it, in seed 100007002 of 68592f9c.
 
 **How it showed.** A job hung with step 1 uploading and step 2 held, and the leader changed. The new leader committed step 1, and then did nothing until its timer for a hung job ran out, which takes at least 30 s. The restart waited all that time. Nothing was lost.

@@ -1,5 +1,7 @@
 # Old disks with the catalog's own steps stopped the store
 
+**This is open.** Commit a2a23963 has the fix that is described below. It is not applied, since it loosens a guard against deleting a backup, and neither a tester nor fresh seeds have tried it. [The last such change](a-pin-blinds-the-guard-for-backups.md) lost a backup. The first test below is expected to fail, and the second is only in that commit.
+
 **Who found it.** The simulator, with seeds 100006470 and 100007803, as a "false catalog loss".
 
 **How it showed.** Every voter got a disk from some seconds earlier in the same term. One seed has three voters, which came back with changes 3, 7 and 8 of a run's record after change 10 was durable. The other has a single voter after a forced recovery. Neither run had a step, yet the store raised `CatalogLostError` until `recover`.

@@ -114,16 +114,6 @@ def test_an_old_and_an_empty_disk_stop_nothing_if_no_step_is_at_stake(tmp_path):
         cluster.assert_restores("run", 1)
 
 
-def test_old_disks_with_the_catalog_s_steps_stop_nothing(tmp_path):
-    with Cluster(tmp_path / "store") as cluster:
-        with cluster.launch("run", 1) as job:
-            job.commit(1)
-        nodes = back_up(cluster, tmp_path)
-        cluster.assert_restores("run", 1)  # this changes the run's record
-        put_back(cluster, tmp_path, nodes)
-        cluster.assert_restores("run", 1)
-
-
 def test_a_retired_step_is_at_stake_even_while_a_reader_has_it_pinned(tmp_path):
     with Cluster(tmp_path / "store") as cluster, contextlib.ExitStack() as reading:
         with cluster.launch("run", 1, keep_last=1) as job:

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from open_bugs import demand, open_bug
 
 from simulation.cluster import Cluster, Shape
 from simulation.faults import next_message
@@ -92,6 +93,7 @@ def test_a_job_that_is_fenced_during_its_commit_hears_so_at_once() -> None:
     play(script, Shape(domains=3, hosts=2))
 
 
+@open_bug("A restore asks only for the first snapshot that it sees.")
 @pytest.mark.parametrize("read_only", [False, True])
 def test_a_restore_asks_for_the_commit_of_a_snapshot_that_a_new_leader_hears_of_late(read_only: bool) -> None:
     async def script(cluster: Cluster, history: History) -> None:
@@ -113,7 +115,7 @@ def test_a_restore_asks_for_the_commit_of_a_snapshot_that_a_new_leader_hears_of_
         await asyncio.sleep(4)
         network.cuts.clear()
         network.retransmit()
-        assert await new.changed.until(lambda: new.is_over, 15)
+        demand(await new.changed.until(lambda: new.is_over, 15), "the restore still waits")
         assert [each.version and each.version.step for each in history.restores if each.launch is new.launch] == [2]
 
     play(script, Shape(domains=3, hosts=3))

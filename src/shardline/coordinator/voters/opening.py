@@ -42,8 +42,6 @@ class Opening:
         self._first_store: Store | None = None
         self._unreadable: str | None = None
         """A run that most voters know only as it was earlier, and whose latest step the last try could not read."""
-        self._may_steps_differ = False
-        """Whether all voters had gone back at some try, and not all of them showed the catalog's steps."""
         store_id = records.copies[STORE_KEY].store_id if self._verdict else None
         self._voters.inherit(records.copies, records.store, store_id)
 
@@ -71,8 +69,7 @@ class Opening:
         if self.is_confirmed:
             return False
         if self._verdict:
-            verdict, replicas = self._verdict, self._voters.replicas.all()
-            return verdict.is_lost(replicas) or (self._may_steps_differ and verdict.have_all_gone_back(replicas))
+            return self._verdict.is_lost(self._voters.replicas.all())
         # Until all have called, the first node to do so would be half of them.
         count = self.nodes_expected if self.have_nodes_had_time.is_set() else self.nodes_expected + 1
         return bool(self._records.copies or store_of([node.origin.store_id for node in self._registry.up()], count))
@@ -151,10 +148,6 @@ class Opening:
         """Most disks may come from a backup. Its steps must not be deleted in favour of one that nobody has."""
         forgotten, unwitnessed = verdict.forgotten(self._candidates()), verdict.unwitnessed(self._candidates())
         try:
-            if verdict.have_all_gone_back(self._voters.replicas.all()):
-                self._may_steps_differ = not await self._voters.replicas.have_the_same_steps(self._voters.names)
-                if self._may_steps_differ:
-                    return False
             for replica in self._candidates() if forgotten else ():
                 if run := await self._voters.replicas.run_at_stake(replica.node, forgotten, unwitnessed):
                     self._unreadable = run

@@ -136,18 +136,6 @@ class Replicas:
             first.record_copies += reply.record_copies
         return first.record_copies
 
-    async def have_the_same_steps(self, names: Collection[str]) -> bool:
-        """Whether these nodes are up, and each knows the same committed saves as the catalog.
-
-        Open saves do not count, since a commit asks the nodes anew for their fragments.
-        """
-        ours = {(key, serial) for key, each in self.copies.items() for serial in each.committed_serials}
-        nodes = [each.node for each in self.of(names) if each.node.up]
-        for node in nodes:
-            if ours != {(old.key, serial) for old in await self.fetch(node) for serial in old.committed_serials}:
-                return False
-        return len(nodes) == len(names)
-
     async def run_at_stake(
         self, node: NodeState, keys: Collection[str], unwitnessed: Collection[str] = ()
     ) -> str | None:

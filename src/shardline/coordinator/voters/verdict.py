@@ -22,9 +22,10 @@ class Verdict:
         self._durable = {each.key: each.version if has_receipt(each) else lineage.durable_before(each) for each in runs}
 
     def is_lost(self, replicas: Sequence[Replica]) -> bool:
-        """Whether the nodes know more than the catalog, or it is a clone's, or their disks are from an earlier term.
+        """Whether the nodes know more than the catalog, or it is a clone's, or their disks come from a backup.
 
         An unknown copy from before the catalog's last term was never durable, since that term began without it.
+        A change of a run is lost only if every voter lacks it, since one that is silent may have it.
         """
         replicas = [each for each in replicas if each.origin.store_id not in self._store.former_ids]
         voters, last, heard = self._store.voters, self._store_copy.term.number, self._caught_up(replicas)
@@ -33,13 +34,8 @@ class Verdict:
             or any(stamp.term.number >= last for each in replicas for stamp in each.unknown.values())
             or not majority.has_majority(voters, set(voters) - {each.node.name for each in replicas if each.unknown})
             or majority.has_recovery_quorum(voters, heard - self._caught_up(replicas, self._served))
+            or (bool(voters) and heard.issuperset(voters) and not all(self._holders(replicas).values()))
         )
-
-    def have_all_gone_back(self, replicas: Sequence[Replica]) -> bool:
-        """Whether every voter lacks a change of a run that a majority has held. One that is silent may have it."""
-        replicas = [each for each in replicas if each.origin.store_id not in self._store.former_ids]
-        voters, heard = self._store.voters, self._caught_up(replicas)
-        return bool(voters) and heard.issuperset(voters) and not all(self._holders(replicas).values())
 
     def forgotten(self, replicas: Sequence[Replica]) -> list[str]:
         """The keys of the runs of which most voters lack a change that a majority has held."""
