@@ -32,7 +32,7 @@ It ran to its end in 64 minutes on 32 cores, which a few small tests shared. **I
 - The eighth, 99009754, still fails. A job's first commit, which it owed for a takeover, came after a restore that had raised `NotFoundError`. It is not settled whether the system or the check is wrong.
 - A drill with seed 97000082 once overran its 45 s. It did not fail again on five commits.
 
-So about one seed in 1,400 fails, mostly for a new cause each time.
+So about one seed in 1,300 fails, mostly for a new cause each time.
 
 ## Testers
 

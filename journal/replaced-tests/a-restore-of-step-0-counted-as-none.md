@@ -7,3 +7,7 @@ The simulator found it, in seed 100001588 of 68592f9c with no servers.
 **Cause.** The check waited for `any(story.restored(job))`, a list of steps, and step 0 is false. The storm had left the run at negative steps.
 
 **Replacement.** It waits for a step that is not `None`. The 30 s stay, and a restore that returns nothing still fails. The seed passes with it, on the same source.
+
+## The verdict of a second reader
+
+**No broken promise can pass.** The two checks differ only where the restore returns step 0 in time. One that hangs or returns nothing still fails, and the checker judges the step as it does any other. This was judged by reading.
