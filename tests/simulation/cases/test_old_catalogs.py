@@ -88,7 +88,7 @@ def test_nobody_gets_the_step_before_a_commit_if_the_catalog_goes_back_to_it_as_
         story.put_back(backup)
         story.start("coordinator0")
         await asyncio.sleep(60)
-        assert await story.restore(host="host1") is None and not any(story.restored(reader))
+        assert await story.restore(host="host1") is None and set(story.restored(reader)) <= {None}
         story.set_disks(story.cluster.nodes, is_read_only=False)
         assert await story.restore(host="host1") in (2, None)
         story.start("node0")

@@ -73,6 +73,7 @@ class BucketCluster(Cluster):
         """When the bucket last refused each machine a write."""
         self.storage_taps = []
         """Each is told of the process, the verb and the name of most requests to the bucket, as they are sent."""
+        self._hosted = []
         self.excuse = lambda name, detail: False
         outside, inside = {*FAR_HOSTS, FAR_DESK}, {*self.hosts, NEAR_DESK}
         self.firewall = [(outside, inside), (inside, outside)]
@@ -91,10 +92,21 @@ class BucketCluster(Cluster):
         if not self.excuse(name, detail):
             super().violate(kind, name, detail)
 
+    def is_tidy(self):
+        """Whether no living coordinator has a deletion under way. A real worker's `close` waits for that."""
+        return all(each.failure or each.is_tidy() for process, each in self._hosted if process.is_alive)
+
     def _new_agent(self, process, host):
+        hosted = self._hosted
+
+        class Listed(RunCoordinator):
+            def __init__(self, *arguments):
+                super().__init__(*arguments)
+                hosted.append((process, self))
+
         def listen(_=False):
             return Listener(f"{host}:{self.random.randrange(1024, 65536)}")
 
-        offices = Offices(self.objects_of(process), host, listen, RunCoordinator)
+        offices = Offices(self.objects_of(process), host, listen, Listed)
         folders = self.host_folders.of(process)
         return Agent(self.store, job_token(TOKEN), listen(), self.shape.is_warm, host, folders, offices)

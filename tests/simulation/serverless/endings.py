@@ -17,7 +17,7 @@ async def resumes(story):
     for host in story.cluster.training_hosts:  # a leader that goes on looks for late writes only now and then
         story.cluster.kill(f"agent@{host}")
     await story.commit(2, keep_last=1, overwrite=True)
-    await story.until(lambda: not story.auditor.garbage(), 10, "deleting the garbage")
+    await story.until(lambda: story.cluster.is_tidy() and not story.auditor.garbage(), 10, "deleting the garbage")
     records = story.cluster.bucket.under(f"{RUN}/records")
     assert len(records) <= _RECORDS_MAX + 1, f"the run has {len(records)} records"
 
