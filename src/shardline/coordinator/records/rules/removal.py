@@ -109,7 +109,7 @@ def require_no_snapshot_at_stake(run: Run, serials: Collection[int]) -> None:
             raise RefusedError(
                 f"Nothing was removed: launch {each.token!r} may hold a snapshot of run {run.name!r}, which would go "
                 "with the latest step. Commit it with `shardline flush`. If its hosts are gone, first `shardline "
-                "rewind` to an intact step, or use --all if there is none."
+                f"rewind` to step {run.checkpoints[-1].step} itself. A rewind past it could cost an archive its copy."
             )
 
 
