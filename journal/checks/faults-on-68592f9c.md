@@ -45,12 +45,15 @@ So about one seed in 1,300 fails, mostly for a new cause each time.
 
 On 568b23e6, an independent record of 162 faults, on servers and in a folder, broke none of the promises that it checks. Two runs of an older checker with etcd had no wrong byte or step, but flagged 114 s and 40 s without a commit. The second is not explained.
 
+Three leads have since been shown on real processes:
+
+- [A restart between `rewind` and `rm --lost`](../bugs/a-restart-before-rm-lost-costs-the-archive-its-copy.md) cost the archive its only copy of a lost step.
+- [A stage that reads another's module](../bugs/a-module-of-another-stage-causes-a-refusal.md) is refused its own plain values.
+- A held snapshot of step 20 was committed when its hosts returned under a new leader, after two restarts had got step 10 with a warning. That breaks no promise, since neither had saved, and a held snapshot may commit until a newer launch holds or commits a step. The live restart's step 12 was accepted and became the latest. If that restart had died, the next got step 20. If it had held a snapshot first, step 20 did not commit. `tests/simulation/cases/test_late_returns.py` has both sides of the rule.
+
 Leads that have no test:
 
-- A job that restarts between `rewind` and `rm --lost` carries the rewind into the archive, which then retires its only copies of the lost steps.
-- A snapshot that two restarts had given up was committed when its hosts returned under a new leader. Neither restart had saved.
 - About a fifth of random Lightning programs with unusual loaders or `reload_dataloaders_every_n_epochs` do not resume exactly. Not all were traced. All 101 with ordinary loaders did.
-- A rank that restores a module which only another rank has saved can be refused its own plain values.
 - The history checker's excuses for readers on full storage are wider than the open bug.
 
 ## What the fixes cost
