@@ -1,6 +1,6 @@
 # Old disks with the catalog's own steps stopped the store
 
-**This is open.** Commit a2a23963 has the fix that is described below. It is not applied, since it loosens a guard against deleting a backup, and neither a tester nor fresh seeds have tried it. [The last such change](a-pin-blinds-the-guard-for-backups.md) lost a backup. The first test below is expected to fail, and the second is only in that commit.
+**This is open.** Commit a2a23963 has the fix that is described below. **Do not apply it.** A `rewind` or a `keep --undo` changes no committed save, so with that fix the store serves on a backup from before either. On real processes its next commit then deleted a step of the backup, as [the last such change](a-pin-blinds-the-guard-for-backups.md) did. The first test below is expected to fail, and the second is only in that commit.
 
 **Who found it.** The simulator, with seeds 100006470 and 100007803, as a "false catalog loss".
 
@@ -18,4 +18,4 @@ A first try also took an open save for a difference, and so left seed 100006470 
 
 **Cost.** `CatalogLostError` comes one reading of the records later, and the leader serves nothing meanwhile.
 
-**What remains.** If all voters go back past a commit, the store stops as the manual says. `tests/simulation/doubts.py` does not know that cause, so a storm that did so would be reported under the same name.
+**What remains.** If all voters go back past a commit, the store stops as the manual says. `tests/simulation/doubts.py` does not know that cause, so it reports seed 100009940 under the same name. There only nodes that do not vote still knew the commit, and `recover` deleted nothing. `tests/simulation/test_open_seeds.py` has that seed.
