@@ -76,8 +76,9 @@ def test_a_restore_that_is_refused_for_its_arguments_counts_too(healthy: Cluster
     with healthy.launch("restored-unequally", 2) as job:
         with pytest.raises(InvalidInputError):
             job.ranks[1].restore({}, bad_step)
-        job.each(lambda ckpt: ckpt.save(1, SOUND).wait(PATIENCE))
-        for ckpt in job.ranks:
+        saves = [ckpt.save(1, SOUND) for ckpt in job.ranks]
+        for ckpt, save in zip(job.ranks, saves, strict=True):
+            save.wait(PATIENCE)
             with pytest.raises(InvalidInputError, match="0 on rank 0; 1 on rank 1"):
                 ckpt.save(2, SOUND)
 

@@ -307,9 +307,8 @@ def test_close_says_which_step_is_saved_if_the_last_snapshot_was_skipped(
 def test_snapshots_after_different_numbers_of_restores_stop_the_job(healthy: Cluster) -> None:
     with crashing(healthy.launch("restored-twice", 2)) as job:
         job.ranks[1].restore({})
-        for save in begin(job, 1):
+        for ckpt, save in zip(job.ranks, begin(job, 1), strict=True):
             assert "different numbers of restores" in save.wait(PATIENCE).reason
-        for ckpt in job.ranks:
             with pytest.raises(InvalidInputError, match="0 on rank 0; 1 on rank 1"):
                 ckpt.snapshot(2, {})
 

@@ -193,7 +193,7 @@ def test_a_job_is_not_blamed_for_more_endings_than_its_hosts_remember():
 def test_a_new_leader_tells_all_ranks_at_once_that_their_restores_do_differ(verb):
     async def script(cluster, history):
         actions = [Action(verb), Action("save"), Action("restore", only_by=1), Action(verb, 2), Action(verb), FOR_GOOD]
-        job = start(cluster, history, cluster.hosts, actions)
+        job = start(cluster, history, cluster.hosts, actions, is_in_lockstep=False)
         assert await job.changed.until(lambda: job.action == 3, 20)
         cluster.kill("coordinator0")
         await asyncio.sleep(3)

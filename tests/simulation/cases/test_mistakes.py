@@ -35,9 +35,20 @@ def test_a_mistake_in_one_save_does_not_stop_the_job(mistake: str) -> None:
 def test_after_one_rank_has_restored_again_the_second_save_raises_on_all_and_names_it() -> None:
     async def script(cluster: Cluster, history: History) -> None:
         actions = [Action("restore"), Action("restore", only_by=3), Action("save"), Action("save")]
-        job = Job(cluster, history, Model("main"), Program(actions, 4))
+        job = Job(cluster, history, Model("main"), Program(actions, 4, is_in_lockstep=False))
         assert await job.changed.until(lambda: job.is_over, 15)
         assert len(job.errors) == 4 and all("1 on ranks 0, 1, 2; 2 on rank 3" in each for each in job.errors)
+
+    play(script, SHAPE)
+
+
+def test_ranks_that_wait_for_the_one_that_has_restored_again_are_stopped_at_its_deadline() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        actions = [Action("restore"), Action("restore", only_by=3), Action("save"), Action("save")]
+        job = Job(cluster, history, Model("main"), Program(actions, 4, save_deadline=10))
+        assert await job.changed.until(lambda: job.is_over, 15)
+        assert len(job.errors) == 3
+        assert all("1 on ranks 0, 1, 2; 2 on rank 3" in each for each in [*job.errors, job.close_errors[0]])
 
     play(script, SHAPE)
 
