@@ -83,6 +83,25 @@ def test_a_restore_that_is_refused_for_its_arguments_counts_too(healthy: Cluster
                 ckpt.save(2, SOUND)
 
 
+def test_a_rank_that_is_slow_to_follow_a_rollback_joins_the_second_try(healthy: Cluster) -> None:
+    def state(ckpt: Checkpointer, value: float) -> dict[str, Shard]:
+        return {"w": Shard(np.full(1, value), (2,), (ckpt.rank,))}
+
+    with healthy.launch("slow-to-roll-back", 2) as job:
+        quick, slow = job.ranks
+        job.each(lambda ckpt: ckpt.commit(1, state(ckpt, 1.0)))
+        quick.restore(state(quick, 0.0))
+        second_try = quick.save(2, state(quick, 2.0))
+        assert slow.save(2, state(slow, -1.0)).wait(PATIENCE).status == "failed"
+        time.sleep(3)
+        slow.restore(state(slow, 0.0))
+        slow.save(2, state(slow, 2.0))
+        assert second_try.wait(PATIENCE).status == "committed"
+        for ckpt in job.ranks:
+            ckpt.restore(whole := {"w": np.zeros(2)})
+            assert whole["w"].tolist() == [2.0, 2.0]
+
+
 @pytest.mark.parametrize("kind", [Checkpointer, shardline.torch.Checkpointer])
 def test_commit_waits_for_the_save_in_flight_and_returns_with_its_step_committed(cluster: Cluster, kind: Any) -> None:
     with kind(cluster.store, "run", rank=0, world_size=1, launch="only", host=cluster.host("host")) as ckpt:

@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from open_bugs import beside_a_control, demand
 
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import HostSaveState
@@ -83,7 +82,7 @@ def test_a_slow_rank_is_not_blamed_for_snapshots_that_failed_before_a_change_of_
     play(script, SHAPE)
 
 
-@beside_a_control("seconds", 0.2, 3, reason="The leader gives a rank only a second to follow the others' rollback.")
+@pytest.mark.parametrize("seconds", [0.2, 3, 10])
 def test_a_rank_may_follow_a_rollback_some_seconds_after_the_other_has_saved_again(seconds: float) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         quick = [Action("restore", only_by=0), Action("save", only_by=0)]
@@ -95,4 +94,4 @@ def test_a_rank_may_follow_a_rollback_some_seconds_after_the_other_has_saved_aga
 
     seen: list[str] = []
     play(script, SHAPE)
-    demand(seen[-2:] == ["committed"] * 2, f"the second try has not committed: {seen}")
+    assert seen[-2:] == ["committed"] * 2

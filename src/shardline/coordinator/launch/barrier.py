@@ -408,23 +408,22 @@ class SaveBarrier:
     def _why_restores_differ(self, now: float, outcomes: Iterable[SaveOutcome]) -> SaveOutcome | None:
         """Fail a save whose ranks have made more or fewer restores than the rest, since it can never be complete.
 
-        The ranks that are behind are failed first. Those that are ahead may only be quicker than the others, so they
-        are failed only if the others have saved this same step, are in touch, and still have not begun to restore.
+        A rank that has begun a further restore has left this save out. One that has made fewer may only be slow to
+        follow a rollback, so it is awaited until it tries to save again without a restore, which raises.
         """
         step, own, members = self.attempt.step, self.attempt.restores, self._membership.members
-        have_others_failed = any(each.has_unequal_restores and each.attempt.step == step for each in outcomes)
-        if not (have_others_failed or self._membership.restores_begun > own):
+        raised_at = {each.attempt.restores for each in outcomes if each.has_unequal_restores and not each.is_invalid}
+        if not (raised_at or self._membership.restores_begun > own):
             self._unequal_until = None
             return None
         counts = {rank: max(member.restores_done, member.restores_begun) for rank, member in members.items()}
-        others = {rank for rank, count in counts.items() if count > own} - self._staged
-        if not others and have_others_failed:
-            others = {rank for rank in self._membership.heard_ranks(self.began) if counts[rank] < own} - self._staged
-        if not self._is_left_out_by(others) or not any(counts.get(rank) == own for rank in self._staged):
+        ahead = {rank for rank, count in counts.items() if count > own} - self._staged
+        behind = {rank for rank, count in counts.items() if count < own and count in raised_at} - self._staged
+        if not self._is_left_out_by(ahead or behind) or not any(counts.get(rank) == own for rank in self._staged):
             self._unequal_until = None
             return None
         self._unequal_until = self._unequal_until or now + _RESTORED_SECONDS
-        if now < self._unequal_until:
+        if ahead and now < self._unequal_until:
             return None
         groups = (
             f"{count} on {name_ranks(rank for rank in counts if counts[rank] == count)}"

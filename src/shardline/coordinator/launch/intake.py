@@ -106,6 +106,9 @@ class Intake:
             return ending
         ledger, others = self._ledger, [each.barrier for each in self._ledger.live.values()]
         outcomes = [*ledger.outcomes(), *self._heard.values()]
+        # A rank may exit on this error before its refusal is in the record.
+        refusals = (each.refusal for each in ledger.live.values())
+        outcomes += [each for each in refusals if each and each.has_unequal_restores]
         outcome = save.barrier.why_never_whole(now, ledger.record.restores, others, outcomes)
         if save.is_snapshot and (self._missing.awaits_hosts(now) or self.awaits_witnesses(now)):
             return outcome if outcome and self._membership.departed and not outcome.overdue else None

@@ -115,9 +115,9 @@ class WorkerProtocol:
     def begin_save(self, save: Save, is_snapshot: bool = False, generation: int = 0) -> Flight | SaveOutcome:
         """Put the save in flight, or skip it and return that outcome. Raise if the program must be stopped."""
         if error := self._why_not_to_save(save.step):
-            self.forget_failures()
             # The other ranks hear of the cause themselves, and would raise twice if this counted as invalid.
             self.decline(save, is_snapshot, generation, error, is_invalid=False)
+            self.forget_failures()
             raise error
         flight = self._new_flight(save, is_snapshot, generation)
         if reason := self.flights.add(flight):
@@ -130,7 +130,8 @@ class WorkerProtocol:
         """Fail a save whose call raises before it is in flight, so that the other ranks do not wait for it."""
         flight = self._new_flight(save, is_snapshot, generation)
         save._note_raising(error)
-        self._end_unflown(flight, SaveOutcome(flight.attempt, "failed", self.blame(error), is_invalid=is_invalid))
+        outcome = SaveOutcome(flight.attempt, "failed", self.blame(error), is_invalid=is_invalid)
+        self._end_unflown(flight, msgspec.structs.replace(outcome, has_unequal_restores=bool(self._unequal_restores)))
         if not self.flights.undecided():
             self._last_not_skipped = flight
 
