@@ -120,6 +120,10 @@ class SizedLagging(Lagging):
     __len__ = Sized.__len__
 
 
+class SizedNoisy(Noisy):
+    __len__ = Sized.__len__
+
+
 class Unsized(Sized):
     def __len__(self):
         raise TypeError
@@ -137,6 +141,7 @@ class Reading(Net):
 LOADERS = {
     "own lagging": Lagging,
     "own noisy": Noisy,
+    "own sized and noisy": SizedNoisy,
     "lagging": lambda: StatefulDataLoader(Lagging(), None),
     "lagging in a worker": lambda: StatefulDataLoader(Lagging(), None, num_workers=1),
     "lagging with equal rows": lambda: StatefulDataLoader(Lagging([7] * 4), None),
@@ -217,6 +222,12 @@ def test_a_save_at_the_last_batch_s_validation_does_not_undo_the_next_epoch(job,
 def test_an_epoch_s_only_batch_may_begin_the_next(job):
     resumed, unbroken = read_in_parts(job, "one row", "batch", [1])
     assert resumed == unbroken
+
+
+@open_bug("The loader gives its last batch again, and Lightning ends the epoch by the length.")
+def test_a_lagging_loader_with_a_length_and_random_batches_resumes_within_an_epoch(job):
+    resumed, unbroken = read_in_parts(job, "own sized and noisy", "batch", [2])
+    demand(resumed == unbroken, f"The jobs trained on {resumed}.")
 
 
 @open_bug("A random batch and then the end may also be a new epoch of one batch.")
