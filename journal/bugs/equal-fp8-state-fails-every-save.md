@@ -12,4 +12,4 @@ An independent tester found this.
 
 **Test.** `test_equal_states_on_two_ranks_are_saved` in `tests/integration/security/test_extra_state.py`.
 
-**Cost.** Each such layer has one more entry of 32 bytes. Pickles whose addresses have different numbers of digits differ in length, and still fail the save.
+**Cost.** Each such layer has one more entry of 32 bytes. Pickles of different lengths needed [a second fix](equal-fp8-states-differ-in-length.md).

@@ -1,6 +1,8 @@
 # Equal FP8 states are refused for the addresses in their pickles
 
-**This is open.** With several ranks, every save of a model with Transformer Engine's layers fails, and says that `_extra_state` differs. PyTorch names a pickled tensor's storage by its address in memory.
+This was the first attempt. The last option below was [built later](equal-fp8-state-fails-every-save.md), and [then completed](equal-fp8-states-differ-in-length.md).
+
+With several ranks, every save of a model with Transformer Engine's layers failed, and said that `_extra_state` differs. PyTorch names a pickled tensor's storage by its address in memory.
 
 | Option | Why not |
 |---|---|

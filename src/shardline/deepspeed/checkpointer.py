@@ -36,9 +36,9 @@ class Checkpointer(shardline.torch.Checkpointer):
         self._buffers_of_engines = frozenset(name for each in engines.values() for name in each.buffer_names())
         return super().adapt({**state, **{key: each.to_save(overlap) for key, each in engines.items()}}, overlap)
 
-    def let_differ(self, names: frozenset[str]) -> None:
+    def let_differ(self, names: frozenset[str], any_shape: frozenset[str] = frozenset()) -> None:
         """DeepSpeed lets buffers such as a batch norm's drift apart, and takes the first rank's for the model's."""
-        super().let_differ(names | self._buffers_of_engines)
+        super().let_differ(names | self._buffers_of_engines, any_shape)
 
     def prepare_fresh(self, state: State) -> None:
         super().prepare_fresh({**state, **{key: each.to_save(False) for key, each in _engines_in(state).items()}})

@@ -29,7 +29,7 @@ from shardline.plan.boxes import (
     starts_of,
 )
 from shardline.plan.copies import CopyCheck
-from shardline.plan.layout import Holdings, Layout, corners_of_parts, cuts, part_numbers, sizes_of
+from shardline.plan.layout import ANY_SHAPE, Holdings, Layout, corners_of_parts, cuts, part_numbers, sizes_of
 from shardline.plan.ranks import name_ranks
 from shardline.plan.rows import PlannedRows, Rows
 from shardline.plan.tiling import Flaw, ItemNumbers, find_flaw
@@ -110,16 +110,29 @@ def _agree_on_tensors(planned: PlannedRows) -> tuple[Layout, Mask]:
     numbers, counted = np.empty(len(names), np.int64), np.ones(len(names), np.bool_)
     numbers[order] = np.cumsum(is_new) - 1
     agreed, namesakes = (np.array(order, np.int64)[each].tolist() for each in (is_new, ~is_new))
+    lowest_ranks = _lowest_ranks_of_any_shape(planned) if namesakes else {}
     for later in sorted(namesakes):
         pair = agreed[numbers[later]], later
-        kept, empty = pair[::-1] if tensors[pair[0]].dtype == EMPTY_LIST else pair
-        if tensors[empty].dtype != EMPTY_LIST:
+        kept, other = pair[::-1] if tensors[pair[0]].dtype == EMPTY_LIST else pair
+        if kept in lowest_ranks and other in lowest_ranks:
+            kept, other = sorted(pair, key=lowest_ranks.__getitem__)
+        elif tensors[other].dtype != EMPTY_LIST:
             views = (f"{tensors[each].describe()} on {_holders(each, planned)}" for each in pair)
             raise InvalidInputError(f"The ranks disagree on {tensors[kept].name!r}: it is {', but '.join(views)}.")
         # Beside a plain value, an empty list is one too, and is compared with it. Beside a tensor it holds no box.
-        agreed[numbers[later]], counted[empty] = kept, tensors[kept].dtype == VALUE
+        agreed[numbers[later]], counted[other] = kept, tensors[kept].dtype == VALUE
     layout = Layout(list(map(tensors.__getitem__, agreed)), replace(boxes, tensor=numbers[boxes.tensor]))
     return layout, counted[boxes.tensor]
+
+
+def _lowest_ranks_of_any_shape(planned: PlannedRows) -> dict[int, int]:
+    """Return the lowest holder of each tensor whose boxes all allow `ANY_SHAPE`."""
+    boxes, lowest = planned.layout.boxes, np.full(len(planned.layout.tensors), WORLD_SIZE_MAX)
+    is_free = boxes.may_differ == ANY_SHAPE
+    rows = planned.rows[is_free[planned.rows.box]]
+    np.minimum.at(lowest, boxes.tensor[rows.box], rows.rank)
+    lowest[boxes.tensor[~is_free]] = WORLD_SIZE_MAX
+    return {tensor: int(lowest[tensor]) for tensor in np.flatnonzero(lowest < WORLD_SIZE_MAX).tolist()}
 
 
 def _shapes_that_hold(layout: Layout, counted: Mask) -> Ints:

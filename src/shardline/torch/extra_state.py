@@ -61,18 +61,22 @@ def require_restorable_extra_state(name: str, value: Any, owners: Mapping[str, o
                 ) from error
 
 
-def digests_of_pickles(tensors: Mapping[str, torch.Tensor], may_differ: Container[str]) -> dict[str, Any]:
-    """Return an entry under the name of each pickle that has tensors. Ranks compare that in the pickle's place.
+def digests_of_pickles(tensors: Mapping[str, torch.Tensor]) -> dict[str, Any]:
+    """Return a digest for each pickle that has tensors. Ranks compare that in the pickle's place.
 
-    PyTorch puts each tensor's address into a pickle, so equal states never have equal bytes.
+    PyTorch puts each tensor's address into a pickle, so equal states have other bytes, and often another length.
     """
     digests = {}
     for name, tensor in tensors.items() if has_engine() else ():
-        if is_extra_state(name) and name not in may_differ and _is_plainly_a_pickle(tensor):
+        if is_extra_state(name) and _is_plainly_a_pickle(tensor):
             with contextlib.suppress(ValueError):  # It is no pickle after all.
                 if _STORAGE_START in (data := tensor.cpu().numpy().tobytes()):
-                    digests[f"{name}.{_DIGEST}"] = np.array(list(_digest_of(data)), np.uint8)
+                    digests[name] = np.array(list(_digest_of(data)), np.uint8)
     return digests
+
+
+def name_of_digest(name: str) -> str:
+    return f"{name}.{_DIGEST}"
 
 
 def _digest_of(data: bytes) -> bytes:

@@ -464,9 +464,12 @@ class Checkpointer:
         except StagingError as error:
             log.warning("Saves will fail: %s", error)
 
-    def let_differ(self, names: frozenset[str]) -> None:
-        """Treat these tensors as if `may_differ` named them, in place of those of the last call."""
-        self._stager.let_differ(names)
+    def let_differ(self, names: frozenset[str], any_shape: frozenset[str] = frozenset()) -> None:
+        """Treat these tensors as if `may_differ` named them, in place of those of the last call.
+
+        The copies of those in `any_shape` may differ in their shape too, so a restore must take them in any shape.
+        """
+        self._stager.let_differ(names, any_shape)
 
     def spare_saves(self, is_on: bool = True) -> None:
         """Have retention spare each later save from its commit until `release`, but no snapshot. All ranks call this.

@@ -19,7 +19,7 @@ from shardline.limits import ARENAS, KIB, MIB
 from shardline.native.copy import HASH_WHOLE, Copies, catching_faults
 from shardline.plan.boxes import PER_RANK, Ints, Mask, c_strides, dot, padded
 from shardline.plan.fingerprints import CheckedParts, hashed_by_worker
-from shardline.plan.layout import Holdings, Layout, arena_offsets, owned_parts, sizes_of
+from shardline.plan.layout import ANY_SHAPE, Holdings, Layout, arena_offsets, owned_parts, sizes_of
 from shardline.rpc.host_channel import Arena
 from shardline.state.comparing import digest_of_packed
 from shardline.state.names import beginnings, outline_key
@@ -135,17 +135,26 @@ class _UnplacedCopies(NamedTuple):
     watchable_bytes: Ints
 
 
+class _MayDiffer(NamedTuple):
+    patterns: Container[str]
+    names: frozenset[str] = frozenset()
+    any_shape: frozenset[str] = frozenset()
+
+    def flag_of(self, name: str) -> int:
+        return ANY_SHAPE if name in self.any_shape else int(name in self.names or name in self.patterns)
+
+
 class _CopyPlan:
     """What to copy where. Working it out costs more than small copies do, so it is kept while the boxes are."""
 
-    def __init__(self, boxes: tuple[list[Box], list[Box]], rank: int, *may_differ: Container[str]) -> None:
+    def __init__(self, boxes: tuple[list[Box], list[Box]], rank: int, may_differ: _MayDiffer) -> None:
         self.boxes = boxes
         """Those of the sources, and then those of the scalars."""
         self.may_differ = may_differ
         layout, rows = layout_of(boxes[0] + boxes[1], rank)
         self.rows = np.array(rows, np.int64)
-        is_named = np.array([any(tensor.name in each for each in may_differ) for tensor in layout.tensors], np.int64)
-        flags = layout.boxes.may_differ | is_named[layout.boxes.tensor]
+        named = np.array([may_differ.flag_of(tensor.name) for tensor in layout.tensors], np.int64)
+        flags = np.maximum(layout.boxes.may_differ, named[layout.boxes.tensor])
         layout = replace(layout, boxes=replace(layout.boxes, may_differ=flags))
         self.packed_layout = pack_layout(layout)
         self.held, self.owned = layout.boxes, owned_parts(layout)
@@ -256,8 +265,7 @@ class Stager:
     ) -> None:
         """`aside` runs each job that changes a slot, one after the other and where no signal handler can land."""
         self._aside = aside
-        self._may_differ = may_differ
-        self._may_differ_too = frozenset[str]()
+        self._may_differ = _MayDiffer(may_differ)
         self._rank = rank
         self._world_size = world_size
         self._copy_plan: _CopyPlan | None = None
@@ -302,9 +310,8 @@ class Stager:
             copy = copy._replace(padded=copy_plan.padded_boxes(sources, arena), padded_replicas=replicas)
         return copy
 
-    def let_differ(self, names: frozenset[str]) -> None:
-        """Treat these tensors as if `may_differ` named them, in place of those of the last call."""
-        self._may_differ_too = names
+    def let_differ(self, names: frozenset[str], any_shape: frozenset[str]) -> None:
+        self._may_differ = _MayDiffer(self._may_differ.patterns, names, any_shape)
 
     def release(self) -> None:
         for slot in self._slots:
@@ -312,11 +319,11 @@ class Stager:
         self.files.begin_anew(None)
 
     def _copy_plan_for(self, state: State) -> tuple[Sources, PackedScalars, _CopyPlan]:
-        names = self._may_differ_too
+        may_differ = self._may_differ
         sources, scalars = self._locate(state)
         boxes, copy_plan = (sources.boxes, scalars.boxes), self._copy_plan
-        if copy_plan is None or (copy_plan.boxes, copy_plan.may_differ) != (boxes, (self._may_differ, names)):
-            self._copy_plan = copy_plan = _CopyPlan(boxes, self._rank, self._may_differ, names)
+        if copy_plan is None or (copy_plan.boxes, copy_plan.may_differ) != (boxes, may_differ):
+            self._copy_plan = copy_plan = _CopyPlan(boxes, self._rank, may_differ)
         self._page_locker = next((array.page_locker() for array in sources.on_devices.values()), None)
         return sources, scalars, copy_plan
 
@@ -346,7 +353,7 @@ class Stager:
 
     def _add_digest(self, sources: Sources, slot: ValueRef, data: bytes) -> None:
         """The boxes of one key have room of different sizes, so a small array is compared in their place."""
-        if self._world_size == 1 or any(each in self._may_differ for each in beginnings(slot.name)):
+        if self._world_size == 1 or any(each in self._may_differ.patterns for each in beginnings(slot.name)):
             return
         if to_compare := slot.parent.get("to_compare"):
             data = pack_plain(slot.name, to_compare(slot.value))
