@@ -1,0 +1,11 @@
+# An object is refused if one rank saved a dict where another saved `None`
+
+Found by an independent tester.
+
+**How it showed.** Accelerate prepared a stateful loader over a Hugging Face stream on two ranks. Only rank 0 reads such a stream, so its `previous_state` is a dict there and `None` on rank 1. The save committed, and each restart on the same layout raised "The state has no place for". The release does the same.
+
+**Cause.** `Saved.is_of_other_ranks` in `state/saved.py` does not count a name as that of another rank if this rank saved a branch of that name, or a leaf above it. `Rebuilder.passed_over` then takes the entries of the other rank for lost ones, and raises.
+
+**Test.** `tests/integration/torch/test_uneven_objects.py` has an expected failure.
+
+This is open.
