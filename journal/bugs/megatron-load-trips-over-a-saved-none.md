@@ -6,6 +6,6 @@ Found by an independent tester.
 
 **Cause.** `_pairs` in `megatron/masters.py` walks the state beside the loaded result, and checks only the types in the state.
 
-**Test.** `tests/trainers/test_megatron_unsharded.py` has an expected failure.
+**Fix.** It goes into a dict or a list only if the result has one too. A branch with a sharded tensor always has.
 
-This is open.
+**Test.** `tests/trainers/test_megatron_unsharded.py` failed before the fix.

@@ -2,8 +2,8 @@
 
 import secrets
 
+import pytest
 from harness import PATIENCE
-from open_bugs import beside_a_control, demand
 from torch_ranks import on_ranks
 
 
@@ -16,13 +16,10 @@ def save_and_load(store, run, saved):
     (gpt := Gpt(Options(layers=1))).train(1)
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
         ckpt.commit(1, gpt.state(1) | {"curriculum": saved})
-        try:
-            return ckpt.load(gpt.state() | {"curriculum": {"stage": 0}})["curriculum"]
-        except AttributeError as error:
-            return repr(error)
+        return ckpt.load(gpt.state() | {"curriculum": {"stage": 0}})["curriculum"]
 
 
-@beside_a_control("saved", {"stage": 1}, None, reason="journal/bugs/megatron-load-trips-over-a-saved-none.md")
+@pytest.mark.parametrize("saved", [{"stage": 1}, None])
 def test_load_returns_what_was_saved_whatever_the_state_has_there(healthy, saved):
     (loaded,) = on_ranks(healthy, 1, save_and_load, secrets.token_hex(8), saved)
-    demand(loaded == saved, f"It gave {loaded}.")
+    assert loaded == saved, f"It gave {loaded}."

@@ -41,9 +41,9 @@ def _pairs(item: Any, loaded: Any) -> Iterator[tuple[Any, Any]]:
     """Yield each tensor with its loaded value. A factory may have loaded that into a copy."""
     if isinstance(item, ShardedTensor | ShardedTensorFactory):
         yield item.data, loaded
-    elif isinstance(item, dict):
+    elif isinstance(item, dict) and isinstance(loaded, dict):
         for key in item.keys() & loaded.keys():
             yield from _pairs(item[key], loaded[key])
-    elif isinstance(item, list):
+    elif isinstance(item, list) and isinstance(loaded, list):
         for pair in zip(item, loaded, strict=False):
             yield from _pairs(*pair)
