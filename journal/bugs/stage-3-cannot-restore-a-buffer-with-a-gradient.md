@@ -6,6 +6,6 @@ Found by an independent tester.
 
 **Cause.** `EngineState.load` in `deepspeed/engine.py` copies the values of each rank into the buffer without detaching it.
 
-**Test.** `tests/trainers/test_deepspeed_buffers.py` has an expected failure.
+**Fix.** It detaches both.
 
-This is open.
+**Test.** `tests/trainers/test_deepspeed_buffers.py` failed before the fix.

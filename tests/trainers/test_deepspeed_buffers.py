@@ -3,9 +3,9 @@
 import os
 import secrets
 
+import pytest
 import torch
 from harness import PATIENCE
-from open_bugs import beside_a_control, demand
 from torch_ranks import on_ranks
 
 
@@ -23,17 +23,11 @@ def save_and_restore(store, run, requires_grad):
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
         ckpt.commit(1, {"engine": engine})
         model.scale.detach().zero_()
-        try:
-            ckpt.restore({"engine": engine})
-        except RuntimeError as error:
-            assert "a leaf Variable that requires grad" in str(error)
-            return str(error)
+        ckpt.restore({"engine": engine})
     return model.scale.tolist()
 
 
-@beside_a_control(
-    "requires_grad", False, True, reason="journal/bugs/stage-3-cannot-restore-a-buffer-with-a-gradient.md"
-)
+@pytest.mark.parametrize("requires_grad", [False, True])
 def test_a_buffer_comes_back(healthy, requires_grad):
     (restored,) = on_ranks(healthy, 1, save_and_restore, secrets.token_hex(8), requires_grad)
-    demand(restored == [1, 1], f"It gave {restored}.")
+    assert restored == [1, 1], f"It gave {restored}."

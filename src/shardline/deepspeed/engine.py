@@ -76,7 +76,7 @@ class EngineState:
         own = entries["own_buffers"].value if "own_buffers" in entries else {}
         for name, buffer in self._buffers():
             if name in own and own[name].shape == buffer.shape:  # One that is resized has the first rank's values.
-                buffer.copy_(own[name])
+                buffer.detach().copy_(own[name].detach())
         for piece, master in self._without_masters:  # Each step overwrites a weight with its master.
             piece.copy_weight_to(master)
         if self._partitions:
