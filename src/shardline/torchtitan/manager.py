@@ -146,7 +146,7 @@ class CheckpointManager(stock.CheckpointManager):
         self._restore(self.checkpointer, saved, model_only=saved.step == 0, rewind=rewind)
         while step == -1 and (earlier := self._before_diverged_snapshot(saved.step)):
             logger.warning(f"The snapshot of step {saved.step} has NaN weights, so step {earlier.step} is restored.")
-            self._restore(self.checkpointer, saved := earlier, model_only=earlier.step == 0)
+            self._restore(self.checkpointer, saved := earlier, model_only=False)
         # The job that committed the last step may have died before its final weights were whole, and no save follows.
         if saved.step == self._last_step() and not self.load_only:
             self._write_final_weights(saved.step, unless_whole=True)
@@ -173,19 +173,20 @@ class CheckpointManager(stock.CheckpointManager):
         """If the restored step is a snapshot with NaN weights, return the commit before it. All ranks call this.
 
         torchtitan checks its loss only when it logs. That stops it before its next save, but not before a snapshot.
+        Step 0 will not do, since only its model is loaded, and the rest of the state would stay the snapshot's.
         """
         if not self._config.snapshot_interval or step % self._config.interval == 0 or step == self._last_step():
             return None
         weights = (each for part in self.states[MODEL].model for each in part.parameters())
         has_nan = any((each.to_local() if isinstance(each, DTensor) else each).isnan().any() for each in weights)
-        earlier = [each for each in self.checkpointer.steps() if each < step][-1:] if has_nan else None
+        earlier = [each for each in self.checkpointer.steps() if 0 < each < step][-1:] if has_nan else None
         choices = [earlier] * self.checkpointer.world_size
         if dist.is_initialized():
             dist.all_gather_object(choices, earlier)
         if [] in choices:
             raise InvalidInputError(
-                f"The snapshot of step {step} has NaN weights, and run {self._config.run!r} has no earlier step. "
-                "Choose another `run` to begin again, or set checkpoint.load_step to load it as it is."
+                f"The snapshot of step {step} has NaN weights, and run {self._config.run!r} has no earlier step to "
+                "resume from. Choose another `run` to begin again, or set checkpoint.load_step to load a step as it is."
             )
         return next((self.checkpointer.describe(choice[0]) for choice in choices if choice), None)
 
