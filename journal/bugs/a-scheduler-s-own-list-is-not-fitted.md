@@ -6,6 +6,6 @@ Found by an independent tester.
 
 **Cause.** `Regrouping.apply` in `torch/schedulers.py` fits `base_lrs` and `_last_lr` of every subclass, and leaves the lists that it does not know as they were saved. The scheduler then returns the right number of rates, so the check of their number in PyTorch no longer stops the job.
 
-**Test.** `tests/integration/torch/test_own_schedulers.py` has an expected failure.
+**Fix.** A list, tuple or array of the scheduler whose length has changed from the saved number of groups to the present one is taken for one by group. If the program has already given each group its saved value there, it stays. Otherwise the restore is refused, since to fit a list of unknown meaning would be a guess.
 
-This is open.
+**Test.** `tests/integration/torch/test_own_schedulers.py` failed before the fix.

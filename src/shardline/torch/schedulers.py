@@ -34,7 +34,10 @@ class Regrouping(NamedTuple):
         """`versions` has, by name, the values on which the ranks disagreed that saved this one's layers."""
         if not isinstance(state, dict):
             return
-        for key in (key for kind, keys in _BY_GROUP.items() if isinstance(scheduler, kind) for key in keys):
+        known = [key for kind, keys in _BY_GROUP.items() if isinstance(scheduler, kind) for key in keys]
+        for key in (key for key in state if key not in known):
+            state[key] = self._own_list(f"{name}.{key}", state[key], vars(scheduler).get(key))
+        for key in known:
             if not isinstance(saved := state.get(key), list):
                 continue
             lists = versions.get(f"{name}.{key}", [saved])
@@ -76,9 +79,26 @@ class Regrouping(NamedTuple):
     def _item_for(self, name: str, saved: list[Any], number: int) -> Any:
         items = [saved[each] for each in self.origins[number]]
         if not (items and all(is_equal(items[0], each) for each in items)):
-            raise InvalidInputError(
-                f"{name!r} was saved for {len(saved)} parameter groups, and the checkpoint does not say which value "
-                f"belongs to what is now group {number}. Give the optimizer the groups that it had, or leave the "
-                "scheduler out of the restore and make it anew with `last_epoch`."
-            )
+            raise _unclear_error(name, len(saved), number)
         return items[0]
+
+    def _own_list(self, name: str, saved: Any, own: Any) -> Any:
+        """Any other list whose length has changed with the groups' must already have each group's saved value."""
+        if _length_of(own) != len(self.origins) or _length_of(saved) not in self.saved_counts - {len(self.origins)}:
+            return saved
+        for number, origins in enumerate(self.origins):
+            if not all(is_equal(saved[each], own[number]) for each in origins or range(len(saved))):
+                raise _unclear_error(name, len(saved), number)
+        return own
+
+
+def _length_of(value: Any) -> int | None:
+    return len(value) if isinstance(value, list | tuple) or getattr(value, "ndim", 0) > 0 else None
+
+
+def _unclear_error(name: str, count: int, number: int) -> InvalidInputError:
+    return InvalidInputError(
+        f"{name!r} was saved for {count} parameter groups, and the checkpoint does not say which value belongs to "
+        f"what is now group {number}. Give the optimizer the groups that it had, or leave the scheduler out of the "
+        "restore and make it anew with `last_epoch`."
+    )

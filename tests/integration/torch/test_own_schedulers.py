@@ -2,9 +2,9 @@
 
 import secrets
 
+import pytest
 import torch
 from harness import PATIENCE
-from open_bugs import beside_a_control, demand
 from torch import nn
 
 from shardline import InvalidInputError
@@ -22,24 +22,35 @@ class LayerDecay(torch.optim.lr_scheduler.LRScheduler):
         return [rate * scale for rate, scale in zip(self.base_lrs, self.scales, strict=False)]
 
 
-def state_of(trained):
+def state_of(trained, kind=list, scales=SCALES):
     model = nn.ModuleList(nn.Linear(2, 2) for _ in SCALES)
     optimizer = torch.optim.SGD([{"params": model[each].parameters()} for each in trained], 1.0)
-    scheduler = LayerDecay(optimizer, [SCALES[each] for each in trained])
+    scheduler = LayerDecay(optimizer, kind([scales[each] for each in trained]))
     return {"model": model, "optimizer": optimizer, "scheduler": scheduler}
 
 
-@beside_a_control("frozen", 0, 1, reason="journal/bugs/a-scheduler-s-own-list-is-not-fitted.md")
-def test_no_group_gets_another_s_rate_once_a_layer_is_frozen(healthy, frozen):
-    state = state_of(range(frozen, 3))
-    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
-        ckpt.commit(1, state_of(range(3)))
-        try:
-            ckpt.restore(state)
-            state["optimizer"].step()
-            state["scheduler"].step()
-        except (InvalidInputError, ValueError):  # An error gives no wrong rate.
-            assert frozen
-            return
-    rates = tuple(group["lr"] for group in state["optimizer"].param_groups)
-    demand(rates == SCALES[frozen:], f"The groups have the rates {rates}.")
+def restore(cluster, saved, state):
+    with Checkpointer(cluster.store, secrets.token_hex(8), host=cluster.host("host-0"), timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, saved)
+        ckpt.restore(state)
+
+
+@pytest.mark.parametrize("kind", [list, tuple, torch.tensor])
+@pytest.mark.parametrize("frozen", [0, 1])
+def test_no_group_gets_another_s_rate_once_a_layer_is_frozen(healthy, frozen, kind):
+    restore(healthy, state_of(range(3), kind), state := state_of(range(frozen, 3), kind))
+    state["optimizer"].step()
+    state["scheduler"].step()
+    assert tuple(group["lr"] for group in state["optimizer"].param_groups) == SCALES[frozen:]
+
+
+def test_a_list_whose_values_have_changed_too_is_refused(healthy):
+    with pytest.raises(InvalidInputError, match=r"'scheduler\.scales' was saved for 3 parameter groups"):
+        restore(healthy, state_of(range(3), scales=(1.0, 2.0, 4.0)), state_of(range(1, 3)))
+
+
+def test_a_list_that_has_kept_its_length_comes_back_as_it_was_saved(healthy):
+    saved, state = state_of(range(3)), state_of(range(1, 3))
+    saved["scheduler"].milestones, state["scheduler"].milestones = [10, 20, 30], [1, 2, 3]
+    restore(healthy, saved, state)
+    assert state["scheduler"].milestones == [10, 20, 30]
