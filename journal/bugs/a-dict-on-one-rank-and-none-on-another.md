@@ -6,6 +6,6 @@ Found by an independent tester.
 
 **Cause.** `Saved.is_of_other_ranks` in `state/saved.py` does not count a name as that of another rank if this rank saved a branch of that name, or a leaf above it. `Rebuilder.passed_over` then takes the entries of the other rank for lost ones, and raises.
 
-**Test.** `tests/integration/torch/test_uneven_objects.py` has an expected failure.
+**Fix.** An entry is a rank's own only if its tree has a leaf of that name, or a leaf above it that is stored in parts. `Saved.is_entry_of_others` says so. The choice of a rank's tree is unchanged.
 
-This is open.
+**Test.** `tests/integration/torch/test_uneven_objects.py` failed before the fix.

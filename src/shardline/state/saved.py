@@ -50,6 +50,14 @@ class Saved:
             return False
         return "" in self._known
 
+    def is_entry_of_others(self, entry: str) -> bool:
+        """Whether this rank's own tree shows that it did not save this entry, whatever it had in that place.
+
+        A leaf is stored under its own name, or else in parts below it.
+        """
+        leaf = next(filter(self.leaves.__contains__, beginnings(entry)), None)
+        return self.is_own and "" in self._known and (leaf is None or (leaf != entry and leaf in self.listing))
+
     def assume_dict(self, prefix: str, held: Mapping[Any, Any]) -> None:
         """Give a form to a branch that has none, for a caller who knows that it is a dict whose new keys are words."""
         if prefix in self._branches:
