@@ -22,7 +22,7 @@ def lose(folder, step):
     shutil.rmtree(Path(folder.store, "run", "saves", str(Admin(folder.store).find("run", step).serial)))
 
 
-@beside_a_control("is_kept_early", True, False, reason="A lost step saves only a mark that the archive has already.")
+@pytest.mark.parametrize("is_kept_early", [True, False])
 def test_the_archive_keeps_the_only_copy_of_a_kept_step_that_is_given_up(folder, tmp_path, is_kept_early):
     admin, archive = Admin(folder.store), tmp_path / "archive"
 
@@ -41,7 +41,13 @@ def test_the_archive_keeps_the_only_copy_of_a_kept_step_that_is_given_up(folder,
     admin.remove("run", [10], lost=True)
     assert steps_in(archive) == [10, 20]
     train(30)
-    demand(10 in steps_in(archive), f"The archive has only steps {steps_in(archive)}.")
+    assert steps_in(archive) == [10, 20, 30]
+    if is_kept_early:
+        Admin(archive).keep("run", 10, undo=True)
+    else:
+        Admin(archive).remove("run", [10])
+    train(40)
+    assert steps_in(archive) == [30, 40]
 
 
 @beside_a_control("first", [20, 30], [20], reason="A copy below the latest counts as a step that was rewound past.")
