@@ -1,0 +1,139 @@
+"""What archives, copies and the settings for buckets lack. These are open bugs."""
+
+import contextlib
+import os
+import re
+import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from unittest import mock
+
+import psutil
+import pytest
+from commands import serving
+from harness import eventually, tensor_of
+from hosted import Hosted
+from open_bugs import beside_a_control, demand, open_bug
+from s3_server import KEY, SECRET, S3Server
+
+from integration.admin.test_monitoring import scrape
+from integration.hosted.test_archive import steps_in
+from integration.save.test_service_agent import until_it_has_the_host
+from shardline import Admin
+from shardline.errors import AuthenticationError, NotSavedError
+from shardline.local.ports import HOST, Ports
+
+
+@beside_a_control("backed_up", 1, 0, reason="Nothing in the backup has the id of the job's line.")
+def test_a_job_goes_on_archiving_however_far_its_store_is_put_back(folder, tmp_path, backed_up):
+    def until_archived(step):
+        eventually(lambda: step in steps_in(archive))
+        eventually(lambda: not any(each.pins for each in folder.entry("run").run.launches))
+
+    store, archive, backup = Path(folder.store), tmp_path / "archive", tmp_path / "backup"
+    with folder.launch("run", 1, hosts=1, archive=archive, archive_every=0) as job:
+        agent = psutil.Process(folder.agent("host-0"))
+        for step in range(3):
+            if step:
+                job.commit(step)
+                until_archived(step)
+            if step == backed_up:
+                with folder.frozen(agent.pid):
+                    eventually(lambda: agent.status() == psutil.STATUS_STOPPED)
+                    subprocess.run(["cp", "-a", store, backup], check=False)  # a thread may be deleting an old record
+        store.rename(tmp_path / "gone")
+        backup.rename(store)
+        job.commit(3)
+        try:
+            job.close()
+        except NotSavedError as error:
+            assert "does not descend" in str(error)
+    demand(steps_in(archive)[-1] == 3, f"the archive has refused step 3, and has {steps_in(archive)}")
+
+
+@beside_a_control("is_abandoned", False, True, reason="Nothing ends a copy but its repeat, four newer ones or `rm`.")
+def test_a_copy_that_nobody_can_finish_gives_its_space_back(folder, tmp_path, is_abandoned):
+    source, target = Admin(folder.store), Hosted(tmp_path / "target", tmp_path / "logs")
+    with folder.launch("run", 1, hosts=1, keep_last=1) as job:
+        job.commit(1)
+        if is_abandoned:
+            with (
+                mock.patch("shardline.copying.checkpoint.write_manifest", side_effect=EOFError),
+                pytest.raises(EOFError),
+            ):
+                source.copy("run", to=target.store)
+        else:
+            source.copy("run", to=target.store)
+        (of_step_1,) = Path(target.store).glob("run/saves/*")
+        for step in 2, 3:
+            job.commit(step)
+            source.copy("run", to=target.store)
+        eventually(lambda: 1 not in folder.steps("run"))
+    with target, target.launch("run", 1, hosts=1) as job:
+        assert job.restore_tensor(tensor_of(3))[0] == 3
+        for step in 4, 5, 6:
+            job.commit(step)
+        eventually(lambda: target.steps("run") == [4, 5, 6])
+        demand(not target.entry("run").run.arrivals, "the target still keeps the pieces of step 1")
+        eventually(lambda: not any(of_step_1.glob("*")))
+
+
+class Refuser(BaseHTTPRequestHandler):
+    def do_GET(self):
+        self.server.signatures.append(self.headers["Authorization"])
+        self.send_error(403)
+
+    def log_message(self, *_):
+        pass
+
+
+@beside_a_control("source", "variable", "profile", reason="Only the environment is read.")
+def test_a_bucket_s_settings_may_come_from_a_profile(tmp_path, monkeypatch, source):
+    """The region shows it. Without a key in the environment, the client would call the cloud's metadata service."""
+    for name in [name for name in os.environ if name.startswith("AWS_")]:
+        monkeypatch.delenv(name)
+    if source == "profile":
+        (tmp_path / ".aws").mkdir()
+        (tmp_path / ".aws" / "config").write_text("[default]\nregion = eu-west-3\n")
+    else:
+        monkeypatch.setenv("AWS_REGION", "eu-west-3")
+    with HTTPServer((HOST, 0), Refuser) as server:
+        server.signatures = []
+        endpoint = f"http://{HOST}:{server.server_port}"
+        env = {"HOME": str(tmp_path), "AWS_ENDPOINT_URL": endpoint, "AWS_ACCESS_KEY_ID": KEY}
+        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
+        try:
+            with mock.patch.dict(os.environ, env, AWS_SECRET_ACCESS_KEY=SECRET), pytest.raises(AuthenticationError):
+                Admin("s3://bucket/prefix").checkpoints()
+        finally:
+            server.shutdown()
+    (region,) = {re.search(rf"Credential={KEY}/\d+/([^/]+)/", each)[1] for each in server.signatures}
+    demand(region == "eu-west-3", f"the request is signed for {region}")
+
+
+@beside_a_control("is_elsewhere", False, True, reason="No setting gives a target its own endpoint or key.")
+def test_a_copy_goes_to_a_bucket_at_another_endpoint(bucket, s3_server, tmp_path, monkeypatch, is_elsewhere):
+    """No such variables exist yet. These are named after SHARDLINE_TARGET_TOKEN, and a fix may choose others."""
+    with Hosted(bucket, tmp_path / "logs") as source, source.launch("run", 1, hosts=1) as job:
+        job.commit(1)
+    with S3Server(tmp_path / "s3") if is_elsewhere else contextlib.nullcontext(s3_server) as server:
+        for name, value in server.env.items():
+            monkeypatch.setenv(f"SHARDLINE_TARGET_{name}", value)
+        Admin(bucket).copy("run", to=(target := server.new_address()))
+        has_arrived = (server.folder / "data" / target.removeprefix("s3://") / "run").exists()
+    demand(has_arrived, "the copy has gone to the source's endpoint")
+
+
+@open_bug("Neither the leader nor the agent has such a metric.")
+def test_some_metric_covers_the_archive(cluster, tmp_path):
+    with contextlib.closing(Ports()) as ports:
+        port, host = ports.claim_any(), cluster.host("gpu-0")
+        with serving(cluster, "agent", "--stay", "--host", host, "--metrics", f"{HOST}:{port}") as agent:
+            until_it_has_the_host(cluster, agent)
+            with cluster.launch("run", 1, site="gpu", archive=tmp_path / "archive") as job:
+                job.commit(1)
+                eventually(lambda: steps_in(tmp_path / "archive") == [1])
+                found = scrape(port) | scrape(cluster.local.process("coordinator-0").metrics_port)
+    assert found["agent_workers"] == found["last_commit_step run"] == 1
+    demand(any("archive" in name for name in found), "no metric tells what the archive has")
