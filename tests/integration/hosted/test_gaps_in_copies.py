@@ -12,7 +12,7 @@ from unittest import mock
 import psutil
 import pytest
 from commands import serving
-from harness import eventually, tensor_of
+from harness import PATIENCE, eventually, tensor_of
 from hosted import Hosted
 from open_bugs import beside_a_control, demand, open_bug
 from s3_server import KEY, SECRET, S3Server
@@ -23,33 +23,50 @@ from integration.save.test_service_agent import until_it_has_the_host
 from shardline import Admin
 from shardline.errors import AuthenticationError, NotSavedError
 from shardline.local.ports import HOST, Ports
+from shardline.protocol.agent_api import AwaitArchive
+from shardline.protocol.messages import Done
 
 
-@beside_a_control("backed_up", 1, 0, reason="Nothing in the backup has the id of the job's line.")
-def test_a_job_goes_on_archiving_however_far_its_store_is_put_back(folder, tmp_path, backed_up):
-    def until_archived(step):
-        eventually(lambda: step in steps_in(archive))
-        eventually(lambda: not any(each.pins for each in folder.entry("run").run.launches))
-
+def close_after_a_put_back(folder, tmp_path, backed_up, lost, last):
+    """The job commits all these steps. Return the archive's latest step, and whether `close` has raised."""
     store, archive, backup = Path(folder.store), tmp_path / "archive", tmp_path / "backup"
+
+    def commit_and_archive(steps):
+        for step in steps:
+            job.commit(step)
+            eventually(lambda step=step: step in steps_in(archive))
+            job.ranks[0]._link.ask_for(AwaitArchive, Done, PATIENCE)  # so that the agent knows it too
+            eventually(lambda: not any(each.pins for each in folder.entry("run").run.launches))
+
     with folder.launch("run", 1, hosts=1, archive=archive, archive_every=0) as job:
+        commit_and_archive(backed_up)
         agent = psutil.Process(folder.agent("host-0"))
-        for step in range(3):
-            if step:
-                job.commit(step)
-                until_archived(step)
-            if step == backed_up:
-                with folder.frozen(agent.pid):
-                    eventually(lambda: agent.status() == psutil.STATUS_STOPPED)
-                    subprocess.run(["cp", "-a", store, backup], check=False)  # a thread may be deleting an old record
+        with folder.frozen(agent.pid):
+            eventually(lambda: agent.status() == psutil.STATUS_STOPPED)
+            subprocess.run(["cp", "-a", store, backup], check=False)  # a thread may be deleting an old record
+        commit_and_archive(lost)
         store.rename(tmp_path / "gone")
         backup.rename(store)
-        job.commit(3)
+        job.commit(last)
         try:
             job.close()
         except NotSavedError as error:
             assert "does not descend" in str(error)
-    demand(steps_in(archive)[-1] == 3, f"the archive has refused step 3, and has {steps_in(archive)}")
+            return steps_in(archive)[-1], True
+    return steps_in(archive)[-1], False
+
+
+@beside_a_control("backed_up", [1], [], reason="Nothing in the backup has the id of the job's line.")
+def test_a_job_goes_on_archiving_however_far_its_store_is_put_back(folder, tmp_path, backed_up):
+    latest, has_raised = close_after_a_put_back(folder, tmp_path, backed_up, [2, 3], 4)
+    assert has_raised == (latest != 4)
+    demand(latest == 4, "the archive has refused step 4")
+
+
+@beside_a_control("lost", [1, 2], [1], reason="Step 3 gets the serial of the step that the agent has archived last.")
+def test_close_raises_if_the_archive_lacks_the_last_commit_after_a_put_back(folder, tmp_path, lost):
+    latest, has_raised = close_after_a_put_back(folder, tmp_path, [], lost, 3)
+    demand(latest == 3 or has_raised, f"`close` has returned, and the archive is at step {latest}")
 
 
 @beside_a_control("is_abandoned", False, True, reason="Nothing ends a copy but its repeat, four newer ones or `rm`.")
