@@ -1,0 +1,13 @@
+# `close` returned although the archive lacked the last commit
+
+**Who found it.** A developer, when the control of another test failed in 2 runs of 12.
+
+**How it showed.** A job with an archive committed step 1, which was archived. Its folder was put back to before that commit, and the job committed step 3. `close` returned, and the archive had only step 1. If two steps were lost in place of one, `close` raised. On real processes, commit 2221d449 archived step 3 in both cases, so this is a regression. With a backup from after the job's first commit, it showed in 2 runs of 32.
+
+**Cause.** A store that is put back gives its serials out again. The agent's `Archiver` remembers only the serial that it has archived last, and `has_latest` compares that with the latest commit's. If they are equal, it makes no copy and reports no trouble. A later commit has another serial, so the gap lasts only if this one is the job's last.
+
+**A fix to try.** The agent could forget that serial when the leader changes, or compare the checkpoints' identities.
+
+**Test.** `test_close_raises_if_the_archive_lacks_the_last_commit_after_a_put_back` in `tests/integration/hosted/test_gaps_in_copies.py`.
+
+This is open.
