@@ -6,8 +6,6 @@
 
 **Cause.** A store that is put back gives its serials out again. The agent's `Archiver` remembers only the serial that it has archived last, and `has_latest` compares that with the latest commit's. If they are equal, it makes no copy and reports no trouble. A later commit has another serial, so the gap lasts only if this one is the job's last.
 
-**A fix to try.** The agent could forget that serial when the leader changes, or compare the checkpoints' identities.
+**Fix.** The leader and the agents name checkpoints by their identities, which are never given out again. To forget the serial at each change of the leader would have made `close` depend on the archive when that has the step already. A field of `ReportArchive` has a new name, within a protocol version that no release has.
 
 **Test.** `test_close_raises_if_the_archive_lacks_the_last_commit_after_a_put_back` in `tests/integration/hosted/test_gaps_in_copies.py`.
-
-This is open.

@@ -190,12 +190,12 @@ class Archiver:
             await self._changed.until(lambda: self._is_due() or self._owes_earlier(), _LOOK_SECONDS)
             if self._is_due():
                 assert self._view
-                serial, cause = await self._try(self._copy_latest, self._view.latest)
+                identity, cause = await self._try(self._copy_latest, self._view.latest)
                 if cause:
                     self._failed_at, self._due_at = clock.now(), clock.now() + _PAUSE_SECONDS
                 if self._is_archivist():
                     before, news = self._view, f"fails, and is tried again. {cause}" if cause else ""
-                    await self._report(serial, news, isinstance(cause, RefusedError))
+                    await self._report(identity, news, isinstance(cause, RefusedError))
                     await self._changed.until(partial(self._has_moved_on, before), _LOOK_SECONDS)
             if self._owes_earlier() and not self._is_urgent():  # one turn, even if the next latest is due already
                 assert self._view
@@ -227,7 +227,7 @@ class Archiver:
         return self._view != before and not (self._view and self._view.round)
 
     async def _try(self, copy: Callable[[], Coroutine[Any, Any, int]], latest: int) -> tuple[int, Exception | None]:
-        """Return the serial that was tried, and the cause if that has failed."""
+        """Return the identity that was tried, and the cause if that has failed."""
         silent = UnavailableError(f"It has not answered for {_SILENCE_SECONDS:g} s.")
         began, is_slow = clock.now(), False
         if self._trying and not (await asyncio.wait([self._trying], timeout=_LOOK_SECONDS))[0]:
@@ -257,11 +257,11 @@ class Archiver:
         except Exception as error:
             return latest, as_shardline_error(error, "agent")
 
-    async def _report(self, serial: int, news: str, is_refusal: bool = False) -> None:
+    async def _report(self, identity: int, news: str, is_refusal: bool = False) -> None:
         trouble = news and f"The archive at {self.settings.store} {news}"
         if trouble:
             log.warning("Run %r: %s", self._launch.run, trouble)
-        report = api.ReportArchive(self._launch, self._agent, serial, trouble, is_refusal, self._has_overwritten)
+        report = api.ReportArchive(self._launch, self._agent, identity, trouble, is_refusal, self._has_overwritten)
         with contextlib.suppress(ShardlineError):  # the next try reports again
             await self._leader.call(report, Done)
 
@@ -272,7 +272,7 @@ class Archiver:
             async with self._target() as target:
                 await self._copy(target, purpose := self._purpose(), before, checkpoint)
                 self._has_overwritten |= purpose == "overwrite"
-            return checkpoint.serial
+            return checkpoint.identity
 
         before = await self._leader.call(GetHistory(self._launch.run), History)
         return await while_pinned(self._leader, self._launch.run, None, copy)

@@ -67,8 +67,8 @@ class ReportArchive(Message):
 
     launch: LaunchId
     agent: int
-    serial: int
-    """The checkpoint whose try has ended, or 0 if the try goes on."""
+    identity: int
+    """That of the checkpoint whose try has ended, or 0 if the try goes on."""
     trouble: str
     is_refusal: bool = False
     has_overwritten: bool = False

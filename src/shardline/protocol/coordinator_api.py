@@ -356,9 +356,12 @@ class ArchiveView(msgspec.Struct, frozen=True):
     archivist: int
     """The agent that speaks to the archive's catalog."""
     latest: int
-    """The serial of the run's latest checkpoint, or 0 unless this launch is the one that writes the run."""
+    """The identity of the run's latest checkpoint, or 0 unless this launch is the one that writes the run.
+
+    A serial would not do, since a store that is put back gives those out again.
+    """
     archived: int
-    """The serial that was last archived, as far as this leader has heard."""
+    """The identity that was last archived, as far as this leader has heard."""
     settled: int
     """That, or one whose try has failed while it was awaited."""
     is_awaited: bool

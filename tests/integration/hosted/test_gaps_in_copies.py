@@ -1,4 +1,4 @@
-"""What archives, copies and the settings for buckets lack. These are open bugs."""
+"""What archives, copies and the settings for buckets lack. Those that are marked are open bugs."""
 
 import contextlib
 import os
@@ -63,10 +63,11 @@ def test_a_job_goes_on_archiving_however_far_its_store_is_put_back(folder, tmp_p
     demand(latest == 4, "the archive has refused step 4")
 
 
-@beside_a_control("lost", [1, 2], [1], reason="Step 3 gets the serial of the step that the agent has archived last.")
+@pytest.mark.parametrize("lost", [[1, 2], [1]])
 def test_close_raises_if_the_archive_lacks_the_last_commit_after_a_put_back(folder, tmp_path, lost):
+    """With one lost step, step 3 gets the serial of the step that the agent has archived last."""
     latest, has_raised = close_after_a_put_back(folder, tmp_path, [], lost, 3)
-    demand(latest == 3 or has_raised, f"`close` has returned, and the archive is at step {latest}")
+    assert latest == 3 or has_raised, f"`close` has returned, and the archive is at step {latest}"
 
 
 @beside_a_control("is_abandoned", False, True, reason="Nothing ends a copy but its repeat, four newer ones or `rm`.")

@@ -156,7 +156,7 @@ class Archiving:
     @property
     def _latest(self) -> int:
         """A launch that has saved nothing makes one copy as it closes, if it has found the archive behind."""
-        latest = run.checkpoints[-1].serial if (run := self._ledger.run).checkpoints else 0
+        latest = run.checkpoints[-1].identity if (run := self._ledger.run).checkpoints else 0
         if self._is_writer:
             return latest
         return (self._archived or latest) if self._is_closing else 0
@@ -175,15 +175,15 @@ class Archiving:
             )
         if report.has_overwritten and not self._ledger.record.has_overwritten_archive:
             await self._records.update(launch.run, self._note_overwrite, caller_repeats=True)
-        if report.serial:
+        if report.identity:
             self._dealing, self._is_refused = None, report.is_refusal
             if not report.trouble:
-                self._archived = self._settled = report.serial
+                self._archived = self._settled = report.identity
                 inherited = (each for each in self._ledger.run.checkpoints if each.epoch != self._ledger.record.epoch)
-                self._is_inherited = any(each.serial == report.serial for each in inherited)
+                self._is_inherited = any(each.identity == report.identity for each in inherited)
             elif self._is_awaited:
                 # An outage settles a newer step too, or the launch would stay for two failures. A refusal is of one.
-                self._settled = report.serial if report.is_refusal else self._latest
+                self._settled = report.identity if report.is_refusal else self._latest
 
     def _note_overwrite(self, run: Run) -> None:
         if launch := rules.find_launch(run, self._ledger.launch.token):
