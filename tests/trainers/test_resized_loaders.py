@@ -2,10 +2,12 @@
 
 import secrets
 from itertools import islice
+from unittest import mock
 
 import pytest
 import torch
 import torch.distributed as dist
+from open_bugs import beside_a_control, demand
 from torch_ranks import on_ranks
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
@@ -45,6 +47,26 @@ def test_rows_that_the_ranks_cannot_share_are_refused_only_within_a_pass(healthy
         on_ranks(healthy, 3, read, run, None, kind)
     on_ranks(healthy, 2, read, run, None, kind)
     assert sorted(row for share in on_ranks(healthy, 3, read, run, None, kind) for row in share) == list(ROWS)
+
+
+def read_as_replicas(store, run, batches, replicas, is_noted=True):
+    """The other ranks share a replica, as under tensor parallelism."""
+    sampler = StatefulDistributedSampler(ROWS, replicas, dist.get_rank() % replicas, shuffle=False)
+    loader = StatefulDataLoader(ROWS, GLOBAL_BATCH // replicas, sampler=sampler)
+    if not is_noted:
+        mock.patch("shardline.torch.tree.shares_of", return_value=()).start()
+    with Checkpointer(store, run) as ckpt:
+        step = ckpt.restore({"loader": loader}) or 0
+        rows = [row for batch in islice(loader, batches) for row in batch.tolist()]
+        ckpt.commit(step + 1, {"loader": loader})
+    return rows
+
+
+@beside_a_control("is_noted", True, False, reason="An earlier release did not save the number of replicas.")
+def test_a_loader_goes_on_at_its_row_when_replicas_become_tensor_parallel(healthy, is_noted):
+    shares = on_ranks(healthy, 2, read_as_replicas, run := secrets.token_hex(8), 4, 2, is_noted)
+    shares += on_ranks(healthy, 2, read_as_replicas, run, None, 1)[:1]
+    demand(sorted(row for share in shares for row in share) == list(ROWS), "Some rows were read twice.")
 
 
 def read_by_batches(store, run, batches, size, workers=0):
