@@ -153,7 +153,7 @@ class TorchTemplate(Template):
         self._sharder, self._blanks = sharder, Blanks(held.tensors, self.contents, self.saved.notes)
         self.claimed.update(identity_of(held.tensors[name]) for name in held.fixed)
         self.objects = held.objects
-        self._reader, self._differing = reader, DifferingValues(self, reader, names, held.objects)
+        self._reader, self._differing = reader, DifferingValues(self, reader, names, held.objects, held.tensors)
         self._copies, self._search = Copies(), Search()
         self._by_name: dict[int, OptimizerTarget] = {}
         """By the `id` of each optimizer that was stored under its parameters' names."""
@@ -350,7 +350,8 @@ class TorchTemplate(Template):
             require_safe_extra_state(name, state := restored(), self._never_unpickled)
             if isinstance(stateful, torch.nn.Module):
                 state = self.held.modules[f"{name}."].wrapped(state)
-            if isinstance(stateful, LRScheduler) and (target := self._by_name.get(id(vars(stateful).get("optimizer")))):
+            may_misfit = isinstance(stateful, LRScheduler) and not self._differing.is_unmoved.get(name)
+            if may_misfit and (target := self._by_name.get(id(vars(stateful).get("optimizer")))):
                 target.regrouping().apply(name, stateful, state, self._differing.undecided)
             fit_place(name, stateful, state, self.saved.notes.get(f"{name}.{ITSELF}", ()), self.pinned, self._reader)
             load_state_dict_uncast(stand_in, state, self._former_dtype)

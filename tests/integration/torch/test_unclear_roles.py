@@ -2,6 +2,7 @@
 
 import secrets
 
+import pytest
 import torch
 import torch.distributed as dist
 from harness import PATIENCE
@@ -58,12 +59,13 @@ def test_a_moved_stage_gets_its_own_scheduler(healthy, tmp_path, names):
     demand(outcomes(tmp_path) == ["10", "11"], f"The stages got {outcomes(tmp_path)}.")
 
 
-def restore_with_modules(store, run, modules, may_differ=()):
+def restore_with_modules(store, run, modules, may_differ=(), has_masters=False):
     """Rank 0 saves the first three modules, and rank 1 the last. No optimizer has the average."""
 
     def state_with(names, value):
         state = {name: nn.Linear(2, 2) for name in names.split()}
-        optimizer = torch.optim.SGD([each.weight for name, each in state.items() if name != "average"], 0.1)
+        weights = [each.weight for name, each in state.items() if name != "average"]
+        optimizer = torch.optim.SGD([each.detach().clone() for each in weights] if has_masters else weights, 0.1)
         return state | {"scheduler": torch.optim.lr_scheduler.StepLR(optimizer, value)}
 
     rank = dist.get_rank()
@@ -77,14 +79,96 @@ def restore_with_modules(store, run, modules, may_differ=()):
     return state["scheduler"].step_size
 
 
-@beside_a_control("may_differ", ["scheduler"], [], reason="The module counts as a layer of the other stage.")
+@pytest.mark.parametrize("may_differ", [["scheduler"], []])
 def test_a_stage_keeps_its_values_though_it_reads_a_module_that_only_another_saved(healthy, may_differ):
     modules = ["first middle average", "last average"]
-    got = on_ranks(healthy, 2, restore_with_modules, secrets.token_hex(8), modules, may_differ)
+    assert on_ranks(healthy, 2, restore_with_modules, secrets.token_hex(8), modules, may_differ) == [10, 11]
+
+
+@pytest.mark.parametrize("has_masters", [False, True])
+def test_a_stage_is_refused_if_it_takes_over_a_module_that_had_another_schedule(healthy, has_masters):
+    modules = ["first average", "middle last"]
+    assert on_ranks(healthy, 2, restore_with_modules, secrets.token_hex(8), modules, (), has_masters) == [10, "refused"]
+
+
+def test_stages_that_have_changed_ranks_do_not_keep_the_rank_s_schedule(healthy):
+    modules = ["last average", "first middle average"]
+    assert on_ranks(healthy, 2, restore_with_modules, secrets.token_hex(8), modules) == ["refused", 10]
+
+
+def restore_a_schedule(store, run, saved, restored, has_optimizer):
+    """Each letter is a module, with a group of its own if it is a capital. Each stage halves its base rates."""
+
+    def state_with(letters, rate, value):
+        state = {each.lower(): nn.ParameterList([torch.ones(2)]) for each in letters}
+        trained = filter(str.isupper, letters)
+        groups = [{"params": state[each.lower()].parameters(), "lr": 8 if each == "T" else rate} for each in trained]
+        scheduler = torch.optim.lr_scheduler.StepLR(optimizer := torch.optim.SGD(groups, momentum=0.9), value)
+        return state | {"scheduler": scheduler} | ({"optimizer": optimizer} if has_optimizer else {})
+
+    rank = dist.get_rank()
+    scheduler = (state := state_with(saved[rank], 2.0 + 2 * rank, 10 + rank))["scheduler"]
+    sum(state[each.lower()][0].sum() * 0 for each in saved[rank]).backward()
+    scheduler.optimizer.step()
+    scheduler.base_lrs = [each / 2 for each in scheduler.base_lrs]
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, state)
+        try:
+            ckpt.restore(state := state_with(restored[rank], 99, 99))
+        except InvalidInputError as error:
+            assert "was saved with different values" in str(error)
+            return "refused"
+    return state["scheduler"].step_size, state["scheduler"].base_lrs
+
+
+@pytest.mark.parametrize(
+    ("saved", "restored", "has_optimizer", "wanted"),
+    [
+        pytest.param("Ax B", "Ax Bx", True, (11, [2]), id="its base rate is the other stage's first rate"),
+        pytest.param("ATx BT", "ATx BTx", True, (11, [2, 4]), id="both stages have a layer"),
+        pytest.param("Abx B", "Abx Bx", True, (11, [2]), id="the other stage has a copy of all its layers"),
+        pytest.param("Ax BC", "Ax Bx", False, "refused", id="it has lost a group"),
+        pytest.param("Abx aB", "Abx Abx", True, (10, [1]), id="it has become a replica of the other stage"),
+        pytest.param("Ax aB", "Ax Abx", False, "refused", id="it trains what it had only a copy of"),
+    ],
+)
+def test_a_scheduler_is_the_rank_s_own_only_if_it_drives_what_it_did(healthy, saved, restored, has_optimizer, wanted):
+    arguments = secrets.token_hex(8), saved.split(), restored.split(), has_optimizer
+    assert on_ranks(healthy, 2, restore_a_schedule, *arguments)[1] == wanted
+
+
+def restore_a_new_attribute(store, run):
+    rank, average = dist.get_rank(), {"average": nn.Linear(2, 2)}
+    saved, state = state_of(rank, 10 + rank), state_of(rank, 99) | average
+    vars(saved["scheduler"]).update({"restarts": 3} if rank else {})
+    with Checkpointer(store, run, timeout=PATIENCE, may_differ=["meter"]) as ckpt:
+        ckpt.commit(1, saved | ({} if rank else average))
+        try:
+            ckpt.restore(state)
+        except InvalidInputError as error:
+            assert "was saved with different values" in str(error)
+            return "refused"
+    return vars(state["scheduler"]).get("restarts")
+
+
+def test_a_scheduler_does_not_come_back_without_an_attribute_that_only_its_stage_saved(healthy):
+    assert on_ranks(healthy, 2, restore_a_new_attribute, secrets.token_hex(8)) in ([None, 3], [None, "refused"])
+
+
+def restore_a_meter(store, run, may_differ):
+    rank, average = dist.get_rank(), {"average": nn.Linear(2, 2)}
+    with Checkpointer(store, run, timeout=PATIENCE, may_differ=may_differ) as ckpt:
+        ckpt.commit(1, state_of(rank, 10 + rank) | ({} if rank else average))
+        try:
+            ckpt.restore(state := state_of(rank, 99) | average)
+        except InvalidInputError as error:
+            assert "was saved with different values" in str(error)
+            return "refused"
+    return state["meter"].state["value"]
+
+
+@beside_a_control("may_differ", ["meter"], [], reason="The module counts as a layer.")
+def test_an_object_of_any_class_keeps_its_values_beside_a_module_that_only_another_stage_saved(healthy, may_differ):
+    got = on_ranks(healthy, 2, restore_a_meter, secrets.token_hex(8), may_differ)
     assert got in ([10, 11], [10, "refused"])
     demand(got == [10, 11], f"The stages got {got}.")
-
-
-def test_a_stage_is_refused_if_it_takes_over_a_module_that_had_another_schedule(healthy):
-    modules = ["first average", "middle last"]
-    assert on_ranks(healthy, 2, restore_with_modules, secrets.token_hex(8), modules) == [10, "refused"]
