@@ -56,14 +56,14 @@ class DifferingValues:
         self.undecided: dict[str, list[Any]] = {}
         """The versions of each value that has several."""
         self.is_unmoved: dict[str, bool] = {}
-        """By a scheduler's name, whether it keeps this rank's values though the rank has layers of another stage."""
+        """By a scheduler's name, whether it keeps this rank's values though the rank reads what only others saved."""
 
     def choose(self, name: str, owner: object) -> None:
         if self._saved.is_own or self._pinned.world_size == 1 or self._reader.takes_any_copy(name):
             return
         own, follows_layers = self._saved.own_values, isinstance(owner, Module | Optimizer | LRScheduler)
         is_loader = isinstance(owner, Iterable) and not follows_layers  # A rank's layers do not say what data it reads.
-        if (is_loader and name in own) or not (ranks := self._ranks) or (ranks.has_own_role and name in own):
+        if (is_loader and name in own) or not (ranks := self._ranks):
             return
         if isinstance(owner, LRScheduler) and name in own:
             scheduler = next(filter(self._objects.__contains__, beginnings(name)))
@@ -71,6 +71,8 @@ class DifferingValues:
                 self.is_unmoved[scheduler] = self._drives_what_it_did(scheduler, owner)
             if self.is_unmoved[scheduler]:
                 return
+        if ranks.has_own_role and name in own:
+            return
         versions = ranks.versions(name, of_any_role=is_loader or not (follows_layers or ranks.is_shared or name in own))
         if name in own and not follows_layers:  # It could belong to the rank's number as well as to its layers.
             versions = [own[name], *versions]
