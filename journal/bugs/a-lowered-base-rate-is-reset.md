@@ -8,4 +8,6 @@
 
 **Fix.** The restore now asks first whether the scheduler drives what it did at the save. If so, its lists are left as they were saved. A stage that has really moved, or whose scheduler fails a condition of that other fix, can still have such a rate reset.
 
-**Test.** `test_a_base_rate_that_was_lowered_to_another_stage_s_first_rate_is_not_reset` in `tests/integration/torch/test_unclear_roles.py`.
+**Test.** `test_a_base_rate_that_was_lowered_to_another_stage_s_first_rate_is_not_reset` in `tests/integration/torch/test_unclear_roles.py`. Its case with swapped stages is expected to fail.
+
+That part is open.

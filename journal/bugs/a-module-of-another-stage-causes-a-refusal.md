@@ -20,7 +20,7 @@ A seeded comparison of the old code with the new broke an earlier form of the pr
 
 The comparison has two or three stages, with replicas, shared and frozen layers, master copies and seven kinds of scheduler. Its restores swap ranks, resize, and add or drop modules. With this fix and [the next](a-lowered-base-rate-is-reset.md), it ran 10,417 restores of a rank on 3,460 layouts. 933 refusals and 30 wrong values became the right value, and nothing else changed.
 
-**Tests.** `test_a_stage_keeps_its_values_though_it_reads_a_module_that_only_another_saved` and the three tests after it, in `tests/integration/torch/test_unclear_roles.py`.
+**Tests.** `test_a_stage_keeps_its_values_though_it_reads_a_module_that_only_another_saved` and the tests after it, in `tests/integration/torch/test_unclear_roles.py`.
 
 **Cost.** A module that the program adds to the optimizer after the restore follows the rank's own schedule, as on 2221d449.
 

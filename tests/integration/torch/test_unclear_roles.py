@@ -137,23 +137,25 @@ def test_a_scheduler_is_the_rank_s_own_only_if_it_drives_what_it_did(healthy, sa
     assert on_ranks(healthy, 2, restore_a_schedule, *arguments)[1] == wanted
 
 
-def restore_a_lowered_rate(store, run):
-    def state_with(rate):
-        model = nn.ModuleDict({str(rank): nn.ParameterList([torch.ones(2)])})
+def restore_a_lowered_rate(store, run, stages):
+    def state_with(stage, rate):
+        model = nn.ModuleDict({str(stage): nn.ParameterList([torch.ones(2)])})
         optimizer = torch.optim.SGD(model.parameters(), rate)
         return {"model": model, "optimizer": optimizer, "scheduler": torch.optim.lr_scheduler.StepLR(optimizer, 5)}
 
     rank = dist.get_rank()
-    saved, state = state_with(2.0 + 2 * rank), state_with(99) | {"extra": torch.zeros(2)}
+    saved, state = state_with(rank, 2.0 + 2 * rank), state_with(stages[rank], 99)
     saved["scheduler"].base_lrs[0] /= 2
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
         ckpt.commit(1, saved | ({} if rank else {"extra": torch.ones(2)}))
-        ckpt.restore(state)
+        ckpt.restore(state | ({"extra": torch.zeros(2)} if stages[rank] == rank else {}))
     return state["scheduler"].base_lrs
 
 
-def test_a_base_rate_that_was_lowered_to_another_stage_s_first_rate_is_not_reset(healthy):
-    assert on_ranks(healthy, 2, restore_a_lowered_rate, secrets.token_hex(8)) == [[1], [2]]
+@beside_a_control("stages", [0, 1], [1, 0], reason="A moved stage's rate passes for the other stage's.")
+def test_a_base_rate_that_was_lowered_to_another_stage_s_first_rate_is_not_reset(healthy, stages):
+    got = on_ranks(healthy, 2, restore_a_lowered_rate, secrets.token_hex(8), stages)
+    demand(got == [[1 + stage] for stage in stages], f"The ranks got {got}.")
 
 
 def restore_a_new_attribute(store, run):
