@@ -20,7 +20,7 @@ It ran to its end in 64 minutes on 32 cores, which a few small tests shared. **I
 | Seed 100003404 | Two old disks while a voter's seat moved | Fixed |
 | Seeds 100006470 and 100007803 | [Old disks with the same steps](../bugs/old-disks-with-the-same-steps-stop-the-store.md) | Open |
 | Seed 100009940 | All voters went back past a commit | Open |
-| Seed 100007002 | [A restore asks only once](../bugs/a-restore-asked-only-for-the-first-snapshot-that-it-saw.md) | Open |
+| Seed 100007002 | [A restore asks only once](../bugs/a-restore-asked-only-for-the-first-snapshot-that-it-saw.md) | Fixed |
 | Seed 100001588 | [The check took step 0 for none](../replaced-tests/a-restore-of-step-0-counted-as-none.md) | Mended |
 | Seed 100001801 | [The check counts too early](../replaced-tests/the-simulator-counts-records-during-their-deletion.md) | Mended |
 

@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from open_bugs import demand, open_bug
 
 from simulation.cluster import Cluster, Shape
 from simulation.faults import next_message
@@ -93,7 +92,6 @@ def test_a_job_that_is_fenced_during_its_commit_hears_so_at_once() -> None:
     play(script, Shape(domains=3, hosts=2))
 
 
-@open_bug("A restore asks only for the first snapshot that it sees.")
 @pytest.mark.parametrize("read_only", [False, True])
 def test_a_restore_asks_for_the_commit_of_a_snapshot_that_a_new_leader_hears_of_late(read_only: bool) -> None:
     async def script(cluster: Cluster, history: History) -> None:
@@ -115,7 +113,35 @@ def test_a_restore_asks_for_the_commit_of_a_snapshot_that_a_new_leader_hears_of_
         await asyncio.sleep(4)
         network.cuts.clear()
         network.retransmit()
-        demand(await new.changed.until(lambda: new.is_over, 15), "the restore still waits")
+        assert await new.changed.until(lambda: new.is_over, 15), "the restore still waits"
         assert [each.version and each.version.step for each in history.restores if each.launch is new.launch] == [2]
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+@pytest.mark.parametrize("late_seconds", [0, 0.3, 8])
+def test_a_reader_that_takes_a_live_job_for_failing_does_not_have_each_snapshot_committed(late_seconds: float) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        hosts, network = list(cluster.hosts), cluster.network
+        cluster.hosts = hosts[:2]
+        actions = [Action("restore"), *(Action("snapshot", after_seconds=each) for each in (61, *[1] * 40, 1e6))]
+        live = Job(cluster, history, MODEL, Program(actions, 2, uses_all_hosts=True, commit_every=60))
+        await asyncio.sleep(60)
+        network.cuts.append((set(hosts[:2]), set(cluster.nodes.values())))  # the upload of step 1 stays open
+        assert await live.on_outcome.until(lambda: live.outcomes == ["held"] * 4, 20)
+        network.cuts.append((set(hosts[:2]), set(cluster.coordinators)))
+        cluster.kill("coordinator0")
+        cluster.start("coordinator0")
+        cluster.hosts = hosts[2:]
+        reader = Job(cluster, history, MODEL, Program([Action("restore")], 1, read_only=True))
+        await asyncio.sleep(4)
+        network.cuts[:] = [({hosts[0]}, {*cluster.coordinators, hosts[1]})]
+        network.retransmit()
+        await asyncio.sleep(late_seconds)
+        network.cuts.clear()
+        network.retransmit()
+        await asyncio.sleep(20)
+        assert reader.is_over and not (reader.errors or live.errors) and live.outcomes[-10:] == ["held"] * 10
+        assert [each.is_rescue for each in history.commits] in ([True], [True, True])
 
     play(script, Shape(domains=3, hosts=3))

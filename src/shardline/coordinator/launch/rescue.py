@@ -68,7 +68,7 @@ class Rescue:
 
     def has_requested(self, token: str) -> bool:
         """Whether that launch is failing, and its snapshot is being committed for this restore."""
-        return token in self._waits and self._waits[token].has_requested
+        return token in self._waits and self._waits[token].demanded > 0
 
     def awaits_a_save(self) -> bool:
         """Whether some launch has a save in flight that is newer than all its snapshots."""
@@ -121,7 +121,9 @@ class _Wait:
 
         They are copied, since an import extends its own.
         """
-        self.has_requested = self.wants_held = False
+        self.demanded = 0
+        """The sequence of the newest snapshot whose commit this wait has asked for."""
+        self.wants_held = False
         self.other_agents: Callable[[], Set[str]] = frozenset
         """Gives the addresses of the restore's own agents, and of those that serve the run's other launches."""
         self._given_up: Unsaved | None = None
@@ -259,13 +261,13 @@ class _Wait:
         if self._given_up or not wanted or (len(membership.heard_ranks(self._began)) == world_size and not is_adopted):
             return False
         newest = wanted[-1]
-        if not self.has_requested:
-            if not (is_adopted or membership.are_workers_failing(world_size, now)):
-                return True
-            self.has_requested = True
+        if self.demanded < newest.sequence and (is_adopted or membership.are_workers_failing(world_size, now)):
+            self.demanded = newest.sequence
             saves.mirroring.restart_hosts.update(hosts)
             saves.schedule.demand(newest.sequence, True, now)
             saves.timekeeper.pass_time(now)
+        if not self.demanded:
+            return True
         is_in_doubt = any(each.lost_ranks(now, DOUBT_SECONDS) for each in wanted)  # Ask while an older one commits.
         is_held_safe = saves.mirroring.newest_held <= saves.ledger.record.committed_sequence
         if is_gone := is_in_doubt and self._has_waited(now) and all(is_lost(each, now) for each in wanted):
