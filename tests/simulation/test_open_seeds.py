@@ -9,7 +9,6 @@ from simulation.scenario import simulate
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(99009754, marks=open_bug("A takeover's first snapshot commits after a restore that has raised.")),
         pytest.param(100009940, marks=open_bug("The store stops if all voters go back past a commit.")),
     ],
 )
