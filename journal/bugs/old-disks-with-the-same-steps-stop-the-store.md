@@ -18,4 +18,4 @@ A first try also took an open save for a difference, and so left seed 100006470 
 
 **Cost.** `CatalogLostError` comes one reading of the records later, and the leader serves nothing meanwhile.
 
-**What remains.** If all voters go back past a commit, the store stops as the manual says. `tests/simulation/doubts.py` does not know that cause, so it reports seed 100009940 under the same name. There only nodes that do not vote still knew the commit, and `recover` deleted nothing. `tests/simulation/test_open_seeds.py` has that seed.
+**What remains.** If all voters go back past a commit, the store stops as the manual says. `tests/simulation/doubts.py` does not know that cause, so it reports seed 100009940 under the same name. There only nodes that do not vote still knew the commit, and `recover` deleted nothing. `tests/simulation/test_open_seeds.py` has all three seeds.
