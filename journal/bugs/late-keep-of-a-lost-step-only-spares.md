@@ -9,6 +9,6 @@
 
 **Cause.** `Run.lost` does not say whether a step was kept or spared, so `marks.follow` gives the weaker mark. A spared step bars no new save, and a trainer takes every spared step for its own. For the same reason `keep --undo` in the archive does not release the step, although it says that it may go.
 
-**Test.** `tests/integration/hosted/test_late_keeps_of_lost_steps.py` shows the first way.
+**Fix.** The archive gives the stronger mark, and does so before it judges the offered step. So even the first copy after the loss cannot replace it. The cost is that a step which a trainer spared late, and then lost, is kept too, until `keep --undo` in the archive.
 
-This is open.
+**Test.** `tests/integration/hosted/test_late_keeps_of_lost_steps.py` shows the first way.

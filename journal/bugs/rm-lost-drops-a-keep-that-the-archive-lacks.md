@@ -6,6 +6,6 @@ An independent tester found it.
 
 **Cause.** `Run.lost` only stops an archive from releasing a mark that it has. Neither `_marked_after` nor `History.lacking_in` gives a mark to a step that the store no longer lists.
 
-**Fix.** The archive spares each step that its source lists as lost, unless it keeps that step already or somebody has released it there. `Run.lost` does not say which mark the step had. The weaker one was chosen, since a kept step would make the archive refuse a new save of that step. `rm` removes it there.
+**Fix.** As a copy opens, the archive keeps each step that its source lists as lost, unless that has a mark already or somebody has released it there. The first fix only spared it, which [was not enough](late-keep-of-a-lost-step-only-spares.md).
 
 **Test.** `test_the_archive_keeps_the_only_copy_of_a_kept_step_that_is_given_up` in `tests/integration/hosted/test_lost_steps_and_full_folders.py`.

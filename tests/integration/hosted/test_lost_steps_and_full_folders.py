@@ -42,10 +42,7 @@ def test_the_archive_keeps_the_only_copy_of_a_kept_step_that_is_given_up(folder,
     assert steps_in(archive) == [10, 20]
     train(30)
     assert steps_in(archive) == [10, 20, 30]
-    if is_kept_early:
-        Admin(archive).keep("run", 10, undo=True)
-    else:
-        Admin(archive).remove("run", [10])
+    Admin(archive).keep("run", 10, undo=True)
     train(40)
     assert steps_in(archive) == [30, 40]
 

@@ -23,6 +23,8 @@ _NOTED_SEGMENTS_MAX = 8192
 def open_copy(run: Run, offer: Offer, vanished: Collection[str]) -> int:
     """Return the serial to store it under, or the one that it has been committed under."""
     wanted, is_archive = offer.checkpoint, offer.purpose != "copy"
+    if is_archive:
+        marks.keep_lost(run, offer)
     found = rules.find_step(run, wanted.step)
     must_move = is_archive and found and becomes_latest(run, offer) and found is not run.checkpoints[-1]
     is_there = found and found.identity == wanted.identity and not must_move

@@ -20,9 +20,7 @@ def bring(run: Run, offer: Offer) -> None:
 
 def follow(run: Run, offer: Offer) -> None:
     """An archive keeps and spares what its source does now, so no release can miss it."""
-    run.spared_steps = _marked_after(
-        run, offer, run.spared_steps, {*offer.history.spared, *_unmarked_losses(run, offer)}
-    )
+    run.spared_steps = _marked_after(run, offer, run.spared_steps, offer.history.spared)
     run.spared_steps += [step for step in _awaiting_their_new_try(run, offer) if step not in run.spared_steps]
     kept = set(_marked_after(run, offer, run.kept_for_source, offer.history.kept))
     own = set(run.kept_steps).difference(run.kept_for_source, kept.intersection(run.periodic_steps))
@@ -42,6 +40,13 @@ def follow_for_one(run: Run, offer: Offer) -> None:
         run.kept_steps, run.kept_for_source = sorted({*run.kept_steps, step}), sorted({*run.kept_for_source, step})
 
 
+def keep_lost(run: Run, offer: Offer) -> None:
+    """Keep each step that the source has lost before it could pass its mark on, unless somebody released it here."""
+    lost, marked = set(offer.history.lost).difference(run.released), {*run.kept_steps, *run.spared_steps}
+    if lost and (steps := [each.step for each in run.checkpoints if each.identity in lost and each.step not in marked]):
+        run.kept_steps, run.kept_for_source = sorted(run.kept_steps + steps), sorted(run.kept_for_source + steps)
+
+
 def is_superseded(run: Run, offer: Offer, checkpoint: Checkpoint) -> bool:
     """Whether the source has had this checkpoint, and has saved its step again."""
     source = offer.history
@@ -52,12 +57,6 @@ def is_released(run: Run, offer: Offer, checkpoint: Checkpoint) -> bool:
     """Whether the archive keeps it only for its source, which has let it go since."""
     is_kept = checkpoint.identity in offer.history.kept or _cannot_release(offer.history, History.of(run), checkpoint)
     return checkpoint.step in run.kept_for_source and not is_kept
-
-
-def _unmarked_losses(run: Run, offer: Offer) -> set[int]:
-    """The source kept or spared these, and may have lost them before it could say so. Nobody has released them here."""
-    kept = (each.identity for each in run.checkpoints if each.step in run.kept_steps)
-    return set(offer.history.lost).difference(kept, run.released)
 
 
 def _awaiting_their_new_try(run: Run, offer: Offer) -> list[int]:
