@@ -6,4 +6,6 @@ Found by an independent tester.
 
 **Cause.** `Regrouping._own_list` in `torch/schedulers.py` takes a list for one by group only if the fresh scheduler has it too. Any other comes back as it was saved.
 
-**Test.** `tests/integration/torch/test_changed_objects.py` shows it. This is open.
+**Fix.** Such a list is refused too. So is one that has the saved number of groups as its length by chance, such as a short history, but only if that number has changed.
+
+**Test.** `tests/integration/torch/test_changed_objects.py` failed before the fix.

@@ -6,4 +6,6 @@ Found by an independent tester.
 
 **Cause.** `Regrouping._own_list` in `torch/schedulers.py` compares the saved list with the scheduler's attribute, and not with what its `state_dict` gives. `is_equal` cannot pack a function.
 
-**Test.** `tests/integration/torch/test_changed_objects.py` shows it. This is open.
+**Fix.** It compares with the fresh scheduler's `state_dict()`.
+
+**Test.** `tests/integration/torch/test_changed_objects.py` failed before the fix.

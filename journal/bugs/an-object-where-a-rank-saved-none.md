@@ -8,4 +8,6 @@ Found by an independent tester.
 
 That method also takes a rank's own `Keyed` value for another's, if another rank saved `None` under that name. A state with no place for it then loses it without the warning that it got before.
 
-**Test.** `tests/integration/torch/test_changed_objects.py` shows both. This is open.
+**Fix.** An entry below a rank's leaf is not another's if the state has a branch in that place, or if the leaf is noted as placed, as a `Keyed` is. Both cases raise or warn again. The tester wrote this patch, and a developer read it.
+
+**Test.** `tests/integration/torch/test_changed_objects.py` failed before the fix.

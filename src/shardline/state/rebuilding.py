@@ -120,7 +120,8 @@ class Rebuilder(ABC):
         """Return the saved names for which the state should have had a place. Raise if it cannot do without one."""
         outermost = (each for each in self.watched if not each or self.watched.isdisjoint(prefixes_above(each[:-1])))
         names = (name for prefix in outermost for name in self.saved.listing.names_under(prefix))
-        lost = sorted(name for name in names if is_unasked(name) and not self.saved.is_entry_of_others(name))
+        unasked = filter(is_unasked, names)
+        lost = sorted(name for name in unasked if not self.saved.is_entry_of_others(name, self.needs_all))
         for name in lost:
             if self.needs_all.get(prefix := next(filter(self.needs_all.__contains__, prefixes_above(name)), "")):
                 raise InvalidInputError(

@@ -1,11 +1,11 @@
 """What a checkpoint's trees say about each name, for one restore."""
 
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from itertools import chain
 from typing import Any
 
 from shardline.state.names import Listing, beginnings, is_outline, prefixes_above
-from shardline.state.tree import Branch, Note, Tree
+from shardline.state.tree import PLACED, Branch, Note, Tree
 
 
 class Saved:
@@ -50,12 +50,15 @@ class Saved:
             return False
         return "" in self._known
 
-    def is_entry_of_others(self, entry: str) -> bool:
+    def is_entry_of_others(self, entry: str, walked: Container[str]) -> bool:
         """Whether this rank's own tree shows that it did not save this entry, whatever it had in that place.
 
-        A leaf is stored under its own name, or else in parts below it.
+        A leaf is stored under its own name, or else in parts below it. `walked` has the prefixes of the
+        state's branches. One that stands where this rank saved a leaf is filled from the entries of others.
         """
         leaf = next(filter(self.leaves.__contains__, beginnings(entry)), None)
+        if leaf and (f"{leaf}." in walked or self.notes.get(leaf) == (PLACED,)):
+            return False
         return self.is_own and "" in self._known and (leaf is None or (leaf != entry and leaf in self.listing))
 
     def assume_dict(self, prefix: str, held: Mapping[Any, Any]) -> None:

@@ -35,13 +35,14 @@ class Regrouping(NamedTuple):
         if not isinstance(state, dict):
             return
         known = [key for kind, keys in _BY_GROUP.items() if isinstance(scheduler, kind) for key in keys]
-        for key in (key for key in state if key not in known):
-            state[key] = self._own_list(f"{name}.{key}", state[key], vars(scheduler).get(key))
+        misfits = self.saved_counts - {len(self.origins)}
+        for key in (key for key in state if key not in known and _length_of(state[key]) in misfits):
+            state[key] = self._own_list(f"{name}.{key}", state[key], scheduler.state_dict().get(key))
         for key in known:
             if not isinstance(saved := state.get(key), list):
                 continue
             lists = versions.get(f"{name}.{key}", [saved])
-            is_misfit = len(saved) in self.saved_counts - {len(self.origins)}
+            is_misfit = len(saved) in misfits
             if (is_misfit or lists[1:]) and (fitted := self.without_positions(key, lists)):
                 state[key] = fitted
             elif is_misfit:
@@ -83,9 +84,11 @@ class Regrouping(NamedTuple):
         return items[0]
 
     def _own_list(self, name: str, saved: Any, own: Any) -> Any:
-        """Any other list whose length has changed with the groups' must already have each group's saved value."""
-        if _length_of(own) != len(self.origins) or _length_of(saved) not in self.saved_counts - {len(self.origins)}:
+        """Any other list with an item for each saved group must keep its length, or have each group's value already."""
+        if _length_of(own) == len(saved):
             return saved
+        if _length_of(own) != len(self.origins):
+            raise _unclear_error(name, len(saved), 0)
         for number, origins in enumerate(self.origins):
             if not all(is_equal(saved[each], own[number]) for each in origins or range(len(saved))):
                 raise _unclear_error(name, len(saved), number)

@@ -3,10 +3,10 @@
 import logging.handlers
 import secrets
 
+import pytest
 import torch
 import torch.distributed as dist
 from harness import PATIENCE
-from open_bugs import beside_a_control, demand
 from torch import nn
 from torch_ranks import on_ranks
 
@@ -27,11 +27,11 @@ def restore_on_all_ranks(store, run, of_rank_1):
     return average.state["count"], list(average.state["shadow"])
 
 
-@beside_a_control("of_rank_1", {}, {"average": None}, reason="journal/bugs/an-object-where-a-rank-saved-none.md")
+@pytest.mark.parametrize("of_rank_1", [{}, {"average": None}])
 def test_no_rank_gets_only_a_part_of_an_object(healthy, of_rank_1):
     first, second = on_ranks(healthy, 2, restore_on_all_ranks, secrets.token_hex(8), of_rank_1)
     assert first == (1, ["w"])
-    demand(second in (first, None), f"Rank 1 got {second}.")
+    assert second in (first, None), f"Rank 1 got {second}."
 
 
 def restore_without_the_keyed(store, run, of_rank_1):
@@ -46,10 +46,10 @@ def restore_without_the_keyed(store, run, of_rank_1):
     return any("'stream.place.0'" in each.getMessage() for each in handler.buffer)
 
 
-@beside_a_control("of_rank_1", {}, {"place": None}, reason="journal/bugs/an-object-where-a-rank-saved-none.md")
+@pytest.mark.parametrize("of_rank_1", [{}, {"place": None}])
 def test_a_rank_tells_of_its_keyed_value_that_has_no_place(healthy, of_rank_1):
     has_told, _ = on_ranks(healthy, 2, restore_without_the_keyed, secrets.token_hex(8), of_rank_1)
-    demand(has_told, "Rank 0 has lost its value without a warning or an error.")
+    assert has_told, "Rank 0 has lost its value without a warning or an error."
 
 
 class Halving(torch.optim.lr_scheduler.LRScheduler):
@@ -101,21 +101,17 @@ def resumed_rates(cluster, kind, frozen):
     return step(state)
 
 
-@beside_a_control("frozen", 0, 1, reason="journal/bugs/a-scheduler-s-functions-bar-a-restore.md")
+@pytest.mark.parametrize("frozen", [0, 1])
 def test_a_scheduler_that_leaves_out_its_functions_goes_on(healthy, frozen):
-    try:
-        rates = resumed_rates(healthy, Halving, frozen)
-    except TypeError as error:
-        assert "not a plain value" in str(error)
-        rates = error
-    demand(rates == [0.25] * (3 - frozen), f"It gave {rates!r}.")
+    rates = resumed_rates(healthy, Halving, frozen)
+    assert rates == [0.25] * (3 - frozen), f"It gave {rates!r}."
 
 
-@beside_a_control("frozen", 0, 1, reason="journal/bugs/a-list-that-a-scheduler-makes-late-is-not-fitted.md")
+@pytest.mark.parametrize("frozen", [0, 1])
 def test_a_list_that_is_made_late_gives_no_group_another_s_rate(healthy, frozen):
     try:
         rates = resumed_rates(healthy, Scaling, frozen)
     except InvalidInputError:  # An error gives no wrong rate.
         assert frozen
         return
-    demand(rates == [1, 2, 3][frozen:], f"The groups have the rates {rates}.")
+    assert rates == [1, 2, 3][frozen:], f"The groups have the rates {rates}."
