@@ -1,0 +1,34 @@
+"""A job whose agents have stopped in good order, with everything committed, leaves nothing to wait for."""
+
+import asyncio
+
+from open_bugs import beside_a_control, demand
+
+from simulation.cases.test_roll_calls import JOB_HOSTS
+from simulation.cases.test_snapshots import FOR_GOOD
+from simulation.programs import Action
+from simulation.serverless.story import tell
+
+
+@beside_a_control("workers_die_first", True, False, reason="The agents exit before the launch's end is recorded.")
+def test_a_restart_does_not_wait_for_agents_that_have_stopped_with_all_committed(workers_die_first):
+    async def script(story):
+        job = story.job(Action("snapshot"), Action("save", 2), FOR_GOOD, ranks=2, hosts=JOB_HOSTS)
+        await asyncio.sleep(10)
+        assert story.steps()[-1] == 2
+        if workers_die_first:
+            job.kill()
+            await asyncio.sleep(2)
+        for host in list(story.cluster.living_agents()):
+            story.cluster.stop_agent(host)
+        job.kill()
+        await asyncio.sleep(5)
+        assert not story.cluster.living_agents()
+        new = story.job(Action("restore"), hosts=["host2"])
+        is_prompt.append(await new.changed.until(lambda: new.is_over, 30))
+        await story.finish(new, 90)
+        assert story.restored(new) == [2]
+
+    is_prompt = []
+    tell(script, hosts=3)
+    demand(all(is_prompt), "the restart still waits after 30 s")
