@@ -8,4 +8,6 @@ An independent tester found it in a record of jobs, readers and `flush` under re
 
 **Test,** expected to fail. `test_the_terms_of_several_leaders_add_up_though_readers_wait_too` in `tests/simulation/cases/test_minute_beside_a_reader.py` changes the leader every 25 s. Its control has no readers.
 
+No fix was tried. A mistake in that count would give a held snapshot up early, while the bug only costs time.
+
 This is open.

@@ -8,4 +8,6 @@ An independent tester found it in a record of jobs in a folder. The release wait
 
 **Test,** expected to fail. `test_a_restart_does_not_wait_for_agents_that_have_stopped_with_all_committed` in `tests/simulation/cases/test_minute_after_a_stop.py`. In its control the workers die first.
 
+No fix was tried. An agent that stops cannot tell whether its workers will go on under a new agent, so it may not simply record their end.
+
 This is open.

@@ -386,6 +386,7 @@ class Handlers(abc.ABC):
             for checkpoint in [each for each in self._records.run(name).checkpoints if each.serial in serials]:
                 await self._require_lost(name, checkpoint)
             # Only the dry run, which `Admin.remove` makes first, can tell a retired step from a repeated request.
+            await self._confirm()
             listed = {each.serial for each in self._records.run(name).checkpoints}
             is_gone = any(each not in listed or self._context.keeper.is_dead(SaveId(name, each)) for each in serials)
             if request.is_dry_run and is_gone:

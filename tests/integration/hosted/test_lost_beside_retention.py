@@ -2,8 +2,8 @@
 
 import contextlib
 
+import pytest
 from harness import eventually
-from open_bugs import beside_a_control, demand
 
 from integration.hosted.test_verbs import stored_saves
 from shardline import Admin
@@ -12,7 +12,7 @@ from shardline.errors import NotFoundError, RefusedError
 from shardline.runtime.tasks import in_thread
 
 
-@beside_a_control("keep_last", 3, 2, reason="the verb takes retention's deletions for a loss")
+@pytest.mark.parametrize("keep_last", [3, 2])
 def test_an_intact_step_is_not_removed_as_lost(store, keep_last, monkeypatch):
     monkeypatch.setattr("shardline.coordinator.run.coordinator._LOOK_SECONDS", 3600.0)  # the verb ends before its look
     require_lost, removed = RunHandlers._require_lost, []
@@ -33,4 +33,4 @@ def test_an_intact_step_is_not_removed_as_lost(store, keep_last, monkeypatch):
         with contextlib.suppress(NotFoundError, RefusedError):
             removed = Admin(store.store, timeout=120).remove("run", [1], lost=True)
     assert store.steps("run") == [1, 2, 3][-keep_last:]
-    demand(not removed, "`rm --lost` reports that it has given up a step that was never lost")
+    assert not removed, "`rm --lost` reports that it has given up a step that was never lost"
