@@ -6,4 +6,18 @@
 
 `test_first_commits.py` has the story with `ABSENT`, which fails with the old check. It also plants a commit that nobody owes, and an owed one that a timer begins after the restore has raised. Both are still violations. The seed's trace is unchanged but for the violation.
 
-No second reader has judged this yet.
+## The verdict of a second reader
+
+**Yes, so the change must be taken out.** The two checks differ wherever a named restore has raised `NotFoundError`, and not only where its step was absent. `has_found_nothing` records the class of the error alone, and no check of the simulator asks whether that answer was true.
+
+The reader planted this in the story of `test_first_commits.py`. Step 1 is committed and retained. A job that owes its first commit restores step 1 by its number, and gets `NotFoundError`. That breaks the promise that every committed checkpoint restores. The old check reports `timer`, and the new one reports nothing.
+
+The old check catches this only by the way. If the job owes no commit, the same false answer passes both, so the simulator has that gap with either check. The reader found no fault with the commit in a history whose step really is absent. An excuse that requires the step to be absent from the history's commits may be as strict as the old one. It would need a second reader of its own.
+
+### Other changes to tests
+
+None of these lets a broken promise pass.
+
+- **51324bce** turns an expected failure of `test_rescue.py` into a plain assertion, with the same story, limit and step. It also adds a test.
+- **55059244** adds two seeds to `test_open_seeds.py` as strict expected failures. Its new assertion makes any other violation a real failure, where the mark used to hide it.
+- **66b1da88** gives the checkpoint of `test_late_spare.py` an identity, which the leader now reads in place of the serial. A real checkpoint always has one, and the assertions are unchanged.
