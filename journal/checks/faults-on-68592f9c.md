@@ -29,7 +29,7 @@ It ran to its end in 64 minutes on 32 cores, which a few small tests shared. **I
 - On the source of 700421af, `make faults FIRST=96000000` was twice stopped on 16 cores, since it was starved. It had 863 violations in 108 faults, and then 80 in 226. [The cause](flaky-tests.md) has its own page.
 - On that source, 7 of about 3,500 seeds from 96000000 failed: five for the system, and two for a check. Three stores in folders and buckets were stopped, since [one missed a floor](../bugs/a-minute-that-never-ends-in-a-storm.md). Two with failure domains had no violation in 404 faults, and two with outages were stopped with none in 357.
 - On 568b23e6, 8 of 10,000 seeds from 99000000 failed. Three were needless waits, which are fixed. Four pass with checks that a second reader has narrowed or accepted, and one of those led to an open bug with loans.
-- In the eighth, 99009754, a job's first commit, which it owed for a takeover, came after a restore that had raised `NotFoundError`. [The check was wrong](../replaced-tests/a-first-commit-beside-a-restore-of-an-absent-step.md).
+- The eighth, 99009754, still fails. A job's first commit, which it owed for a takeover, came after a restore that had raised `NotFoundError`. It is not settled whether the system or the check is wrong.
 - A drill with seed 97000082 once overran its 45 s. It did not fail again on five commits.
 
 So about one seed in 1,300 fails, mostly for a new cause each time.

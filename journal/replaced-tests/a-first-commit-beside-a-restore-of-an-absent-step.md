@@ -8,7 +8,7 @@
 
 ## The verdict of a second reader
 
-**Yes, so the change must be taken out.** The two checks differ wherever a named restore has raised `NotFoundError`, and not only where its step was absent. `has_found_nothing` records the class of the error alone, and no check of the simulator asks whether that answer was true.
+**Yes, so the change is taken out.** The two checks differ wherever a named restore has raised `NotFoundError`, and not only where its step was absent. `has_found_nothing` records the class of the error alone, and no check of the simulator asks whether that answer was true.
 
 The reader planted this in the story of `test_first_commits.py`. Step 1 is committed and retained. A job that owes its first commit restores step 1 by its number, and gets `NotFoundError`. That breaks the promise that every committed checkpoint restores. The old check reports `timer`, and the new one reports nothing.
 

@@ -346,8 +346,7 @@ class SnapshotChecks:
         """Whether it is the first commit of a job that owes one, and no restore of that job has gone back behind it.
 
         A job owes one if it has resumed from a snapshot that has not committed, or has only staged its own beside an
-        older job's held one. A restore that names a step does not wait for that commit. It gets its step, or hears
-        that there is none.
+        older job's held one. A restore that names a step does not wait for that commit, and gets its step.
         """
         history, heir = self._history, commit.launch
         earlier = [each for each in history.commits if each.time < commit.time and each.launch.run == heir.run]
@@ -367,10 +366,7 @@ class SnapshotChecks:
             return False
         # A restore that no rank has ended may have gone back, and a commit that begins after it may be a timer's.
         opened = self._first_opened.get(heir, commit.time)
-        absent = (each for each in restores if each.has_found_nothing and each.asked_step is not None)
-        answered = [(each.number, each.ended) for each in since]
-        answered += [(each.number, each.stopped) for each in absent if each.number in begun]
-        if {number for number, _ in answered} != begun or any(at < opened for _, at in answered):
+        if {each.number for each in since} != begun or any(each.ended < opened for each in since):
             return False
 
         def is_committed(snapshot: Version, at: float) -> bool:

@@ -14,7 +14,6 @@ from simulation.programs import Action
 from simulation.scenario import play
 
 NAMED = Action("restore older", step=1)
-ABSENT = Action("restore older", step=99)
 
 
 @pytest.mark.parametrize(
@@ -22,7 +21,6 @@ ABSENT = Action("restore older", step=99)
     [
         *[(HELD, ""), (Action("restore"), ""), (Action("restore"), "the rollback does not wait")],
         *[(HELD, "nothing is owed"), (NAMED, ""), (NAMED, "nothing is owed")],
-        *[(ABSENT, ""), (ABSENT, "nothing is owed")],
     ],
 )
 def test_a_job_restores_while_its_first_snapshot_is_being_committed(restore, bug, monkeypatch):
@@ -58,14 +56,13 @@ def test_it_reads_a_later_snapshot_of_its_own_meanwhile(monkeypatch):
     play(script, Shape(domains=3, hosts=3))
 
 
-@pytest.mark.parametrize("restore", [NAMED, ABSENT])
-def test_no_timer_makes_the_owed_commit_after_a_named_restore(restore, monkeypatch):
+def test_no_timer_makes_the_owed_commit_after_a_named_restore(monkeypatch):
     async def script(cluster, history):
         old = start(cluster, history, ["host0", "host1"], [Action("save"), *[Action("snapshot")] * 2, FOR_GOOD])
         await outcomes(old, 3)
         with monkeypatch.context() as planted:
             planted.setattr(succession, "owed_snapshots", lambda *_: [])
-            actions = [Action("restore"), Action("snapshot"), restore, FOR_GOOD]
+            actions = [Action("restore"), Action("snapshot"), NAMED, FOR_GOOD]
             new = start(cluster, history, ["host2"], actions, mirror=False)
             await asyncio.sleep(15)
         await asyncio.sleep(10)
