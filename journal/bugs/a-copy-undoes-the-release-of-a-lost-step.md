@@ -1,0 +1,11 @@
+# A copy undoes the release of a lost step
+
+Found by an independent tester.
+
+**How it showed.** A job saved a step with the archive as its store. The step was copied back to the first store, and there it was kept, lost and given up. An operator released the archive's copy with `keep --undo`, and the job's next copy kept it again.
+
+**Cause.** `set_kept` notes a release only for a checkpoint that is a copy, and `marks.keep_lost` keeps each lost step whose release is not noted.
+
+**Test.** `tests/unit/test_releases_of_lost_steps.py` shows it.
+
+This is open.
