@@ -6,6 +6,6 @@ Found by an independent tester.
 
 **Cause.** `set_kept` notes a release only for a checkpoint that is a copy, and `marks.keep_lost` keeps each lost step whose release is not noted.
 
-**Test.** `tests/unit/test_releases_of_lost_steps.py` shows it.
+**Fix.** It also notes the release of any step that was kept for the source. The tester wrote this patch, and a developer read it.
 
-This is open.
+**Test.** `tests/unit/test_releases_of_lost_steps.py` failed before the fix.

@@ -1,13 +1,13 @@
 """An operator releases the archive's copy of a step that its source has lost."""
 
-from open_bugs import beside_a_control, demand
+import pytest
 
 from shardline.coordinator.records import rules
 from shardline.format.records import Run
 from unit.test_ancestry import job, send
 
 
-@beside_a_control("is_from_archive", False, True, reason="journal/bugs/a-copy-undoes-the-release-of-a-lost-step.md")
+@pytest.mark.parametrize("is_from_archive", [False, True])
 def test_the_next_copy_does_not_keep_it_again(is_from_archive):
     store = job(Run("run"), 10, archive=(archive := Run("run")))
     if is_from_archive:
@@ -20,4 +20,4 @@ def test_the_next_copy_does_not_keep_it_again(is_from_archive):
     assert archive.kept_steps == [20]
     rules.set_kept(archive, 20, False)
     job(store, 40, archive=archive)
-    demand(not archive.kept_steps, "The archive keeps the step again.")
+    assert not archive.kept_steps, "The archive keeps the step again."

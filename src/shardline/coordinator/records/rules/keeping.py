@@ -16,8 +16,8 @@ def set_kept(run: Run, step: int, is_kept: bool) -> None:
         _keep(run, step)
     elif step in run.kept_steps:
         run.kept_steps.remove(step)
-        if checkpoint.original and checkpoint.original not in run.released:
-            run.released = [*run.released, checkpoint.original][-_KEPT_STEPS_MAX:]
+        if (checkpoint.original or step in run.kept_for_source) and checkpoint.identity not in run.released:
+            run.released = [*run.released, checkpoint.identity][-_KEPT_STEPS_MAX:]
     for steps in run.periodic_steps, run.kept_for_source:
         if step in steps:
             steps.remove(step)
