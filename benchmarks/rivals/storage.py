@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from datetime import timedelta
-from mmap import MADV_HUGEPAGE, MAP_PRIVATE, PAGESIZE, mmap
+from mmap import MAP_PRIVATE, PAGESIZE, mmap
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -42,6 +42,7 @@ from benchmarks.rivals.ranks import (
 )
 from benchmarks.support import links
 from shardline.bench.job import own_store
+from shardline.linux import MADV_HUGEPAGE
 
 sys.path.append(str(Path(__file__).parents[2] / "tests/support"))
 from s3_server import BUCKET, S3Server

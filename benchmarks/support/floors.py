@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+from shardline import linux
 from shardline.limits import MIB
 
 _PIECE_BYTES = 8 * MIB
@@ -47,7 +48,7 @@ def durable_writes(size: int) -> float:
 def _seconds_of(work: Callable[[int, mmap.mmap], None], threads: int) -> float:
     pieces = [mmap.mmap(-1, _PIECE_BYTES, mmap.MAP_PRIVATE) for _ in range(threads)]
     for piece in pieces:
-        piece.madvise(mmap.MADV_HUGEPAGE)
+        piece.madvise(linux.MADV_HUGEPAGE)
         piece[:] = os.urandom(_PIECE_BYTES)
     started = time.monotonic()
     with ThreadPoolExecutor(threads) as pool:

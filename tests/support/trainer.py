@@ -10,7 +10,7 @@ from typing import Any
 import numpy as np
 from harness import PATIENCE, Cluster, split, tensor_of
 
-from shardline import Checkpointer
+from shardline import Checkpointer, linux
 
 _joined: list[Checkpointer] = []
 
@@ -21,7 +21,7 @@ class Trainer:
     def __init__(self, cluster: Cluster, run: str, rank: int, world_size: int, host: str, **options: Any) -> None:
         self._process = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))
         self.pid = self._process.submit(os.getpid).result(PATIENCE)
-        self._handle = os.pidfd_open(self.pid)
+        self._handle = linux.pidfd_open(self.pid)
         cluster.closing(self)
         options |= {"rank": rank, "world_size": world_size, "launch": "trainers", "host": cluster.host(host)}
         self.joined = self._process.submit(_join, cluster.store, run, options)
@@ -36,7 +36,7 @@ class Trainer:
     def kill(self) -> None:
         if self._handle >= 0:
             with contextlib.suppress(ProcessLookupError):
-                signal.pidfd_send_signal(self._handle, signal.SIGKILL)
+                linux.pidfd_send_signal(self._handle, signal.SIGKILL)
             os.close(self._handle)
             self._handle = -1
             self._process.shutdown()

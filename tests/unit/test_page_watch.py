@@ -1,7 +1,6 @@
 """Neighbouring boxes share a range and its huge pages, and yet each is judged by its own pages alone."""
 
 import mmap
-import os
 import random
 from ctypes import c_int64, c_void_p
 
@@ -9,6 +8,7 @@ import numpy as np
 import pytest
 from overlapping import SettledWatch, needs_watched_pages
 
+from shardline import linux
 from shardline.native.library import kernels, pointer_to
 from shardline.native.pages import collapse_each
 from shardline.worker.save import written
@@ -110,7 +110,7 @@ def test_only_private_memory_of_no_file_is_watched(is_old_kernel, monkeypatch):
         monkeypatch.setattr(written, "private_mappings", lambda *_: None)
     memory = Memory()
     memory.mapping.madvise(mmap.MADV_DONTDUMP, memory.offset + 2 * PAGE, PAGE)
-    with open(os.memfd_create("shared"), "wb", 0) as file:
+    with open(linux.memfd_create("shared"), "wb", 0) as file:
         file.truncate(PAGE)
         assert not kernels.map_over(c_void_p(memory.bytes.ctypes.data + 8 * PAGE), c_int64(PAGE), file.fileno())
         others = [mmap.mmap(-1, PAGE), mmap.mmap(file.fileno(), PAGE, mmap.MAP_PRIVATE)]

@@ -6,6 +6,7 @@ from ctypes import c_int, c_int64, c_ulong, c_void_p
 
 import numpy as np
 
+from shardline import linux
 from shardline.native.copy import Ints
 from shardline.native.library import kernels, pointer_to
 
@@ -44,7 +45,7 @@ def map_aligned(descriptor: int) -> memoryview:
     """Map a file at the edge of a huge page. Python's `mmap` takes no address, so lay the file over a wider one."""
     if (size := os.fstat(descriptor).st_size) < HUGE_PAGE_BYTES:
         return memoryview(mmap.mmap(descriptor, 0))
-    with open(os.memfd_create("margin"), "rb", 0) as empty:  # Unlike anonymous memory, this counts against no limit.
+    with open(linux.memfd_create("margin"), "rb", 0) as empty:  # Unlike anonymous memory, this counts against no limit.
         os.ftruncate(empty.fileno(), size + HUGE_PAGE_BYTES)
         wider = memoryview(mmap.mmap(empty.fileno(), 0))
     view = wider[-pointer_to(wider) % HUGE_PAGE_BYTES :][:size]

@@ -7,6 +7,7 @@ import mmap
 from collections.abc import AsyncIterator
 from typing import cast
 
+from shardline import linux
 from shardline.limits import BULK_BYTES
 from shardline.runtime import clock
 
@@ -54,7 +55,7 @@ class Buffers:
     def _allocate(self) -> memoryview:
         memory = mmap.mmap(-1, 2 * _HUGE_PAGE_BYTES + self._size, mmap.MAP_PRIVATE)
         with contextlib.suppress(OSError):  # no huge pages
-            memory.madvise(mmap.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)
+            memory.madvise(linux.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)
         return memoryview(memory)
 
 

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 from harness import PATIENCE, Cluster, tensor_of
 
-from shardline import Shard, ShardlineError, UnavailableError
+from shardline import Shard, ShardlineError, UnavailableError, linux
 from shardline.agent.worker_channel import WorkerChannel
 from shardline.protocol import agent_api as api
 from shardline.rpc.host_channel import Channel, SharedMemory
@@ -32,7 +32,7 @@ def test_no_message_follows_one_that_the_agent_could_not_send(monkeypatch: pytes
     async def converse(ours: socket.socket, worker: Channel[api.Answer]) -> None:
         channel = WorkerChannel(ours)
         channel.send(first := api.Answer(1, api.Waiting()))
-        monkeypatch.setattr(os, "memfd_create", no_descriptor)
+        monkeypatch.setattr(linux, "memfd_create", no_descriptor)
         channel.send(api.Answer(1, api.RestorePlan(1, [(1, bytes(100_000))])))
         channel.send(api.Answer(1, api.BlocksReady([])))
         assert worker.receive() == (first, None)

@@ -16,7 +16,7 @@ import pytest
 from commands import serving
 from harness import COMMITTED, PATIENCE, Cluster, eventually, outcome_of
 
-from shardline import Checkpointer, InvalidInputError, UnavailableError
+from shardline import Checkpointer, InvalidInputError, UnavailableError, linux
 from shardline.rpc.host_channel import agent_pid, stop_agent
 
 REQUIRE = "SHARDLINE_REQUIRE_SERVICE"
@@ -41,7 +41,7 @@ def until_it_has_the_host(cluster: Cluster, process: subprocess.Popen[bytes], ho
 
 
 def has_exited(pid: int) -> bool:
-    with contextlib.suppress(ProcessLookupError), open(os.pidfd_open(pid)) as process:
+    with contextlib.suppress(ProcessLookupError), open(linux.pidfd_open(pid)) as process:
         return bool(select.select([process], [], [], 0)[0])
     return True
 

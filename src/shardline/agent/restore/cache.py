@@ -9,6 +9,7 @@ from itertools import accumulate
 
 import numpy as np
 
+from shardline import linux
 from shardline.format.records import SaveId
 from shardline.format.segments import ArrivingBlocks, Blocks, Segment
 from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
@@ -204,7 +205,7 @@ class PartitionCache:
                     return memory
         memory = mmap.mmap(-1, size, mmap.MAP_PRIVATE)
         with contextlib.suppress(OSError):
-            memory.madvise(mmap.MADV_HUGEPAGE)
+            memory.madvise(linux.MADV_HUGEPAGE)
         return memory
 
     def _drop(self, held: CachedPartition) -> None:

@@ -7,6 +7,8 @@ from pathlib import Path
 
 import msgspec
 
+from shardline import linux
+
 
 class StorePlace(msgspec.Struct, frozen=True):
     path: str
@@ -36,7 +38,7 @@ def _identity(folder: Path) -> tuple[int, int]:
 
 def _mount_of(folder: Path) -> list[str]:
     """The device would not do, since a bind mount shares it with its mount point."""
-    fd = os.open(folder, os.O_PATH)
+    fd = os.open(folder, linux.O_PATH)
     try:
         return re.findall(r"mnt_id:\s*(\d+)", Path(f"/proc/self/fdinfo/{fd}").read_text())
     finally:

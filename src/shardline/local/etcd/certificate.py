@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from datetime import datetime
 from ipaddress import ip_address
 
+from shardline import linux
 from shardline.catalog.gateway import split_url
 from shardline.rpc.auth.tls import CHEAP_GROUP
 from shardline.rpc.config import parse_address
@@ -56,6 +57,6 @@ def _derive(token: str, hosts: list[str]) -> tuple[bytes, bytes]:
 
 def _file_in_memory(content: bytes) -> str:
     """Return a path that only our user can open. It outlasts `exec`, since etcd reads it for every connection."""
-    descriptor = os.memfd_create("etcd-peers", 0)
+    descriptor = linux.memfd_create("etcd-peers", inheritable=True)
     os.write(descriptor, content)
     return f"/proc/{os.getpid()}/fd/{descriptor}"

@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+from shardline import linux
 from shardline.errors import InvalidInputError
 from shardline.local.etcd.wal import EMPTY, read_position
 
@@ -103,7 +104,7 @@ def fails_to_start(trial: subprocess.Popen[bytes], workdir: Path) -> bool:
 
 def _answers_peers(workdir: Path) -> bool:
     with suppress(OSError), ExitStack() as stack:
-        stack.callback(os.close, found := os.open(workdir / _PEER_SOCKET, os.O_PATH))  # its path may be too long
+        stack.callback(os.close, found := os.open(workdir / _PEER_SOCKET, linux.O_PATH))  # its path may be too long
         sock = stack.enter_context(socket.socket(socket.AF_UNIX))
         sock.settimeout(1)
         sock.connect(f"/proc/self/fd/{found}")

@@ -27,6 +27,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
 
+from shardline import linux
 from shardline.catalog.gateway import CHALLENGE_HEADER, NEEDS_LEADER_HEADER, PROOF_HEADER, Proofs, digest_of, split_url
 from shardline.errors import UnavailableError
 from shardline.local.etcd import survivor
@@ -237,7 +238,7 @@ async def _reply(writer: asyncio.StreamWriter, status: bytes, header: str, body:
 
 class _Etcd:
     def __init__(self) -> None:
-        self._socket = os.open(".", os.O_PATH)
+        self._socket = os.open(".", linux.O_PATH)
         """etcd's socket as we last found it. This reaches it even after somebody has emptied /tmp."""
 
     async def ask(self, verb_and_path: bytes, body: bytes = b"{}", needs_leader: bool = False) -> tuple[bytes, bytes]:
@@ -254,7 +255,7 @@ class _Etcd:
 
     async def _connect(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         with suppress(FileNotFoundError):
-            os.dup2(found := os.open(ETCD_SOCKET, os.O_PATH), self._socket)
+            os.dup2(found := os.open(ETCD_SOCKET, linux.O_PATH), self._socket)
             os.close(found)
         return await asyncio.open_unix_connection(f"/proc/self/fd/{self._socket}")
 
