@@ -10,12 +10,16 @@ import sys
 from pathlib import Path
 from unittest import mock
 
+import pytest
 import torch
 import torch.distributed as dist
 from deepspeed_on_cpu import deepspeed
+from own_states import LAYERS, OPTIMIZERS
 
 import shardline.torch
+from shardline import InvalidInputError
 from shardline.deepspeed import Checkpointer
+from shardline.deepspeed.engine import EngineState
 
 STORE, SEEDS = sys.argv[1:]
 END = 8
@@ -34,7 +38,7 @@ class DeathError(Exception):
 class Model(torch.nn.Module):
     def __init__(self, norm, width):
         super().__init__()
-        self.embed, self.norm = torch.nn.Embedding(31, width), getattr(torch.nn, norm)(width)
+        self.embed, self.norm = torch.nn.Embedding(31, width), (LAYERS.get(norm) or getattr(torch.nn, norm))(width)
         self.head = torch.nn.Linear(width, 24 + width)  # With a width of 8, DeepSpeed pads no weight.
 
     def forward(self, tokens):
@@ -55,7 +59,8 @@ def build(seed, zero, precision="fp32", norm="LayerNorm", optimizer="AdamW", is_
         "zero_force_ds_cpu_optimizer": False,
         "zero_allow_untested_optimizer": True,
     }
-    inner = getattr(torch.optim, optimizer)([each for each in model.parameters() if each.requires_grad], lr=0.05)
+    kind = OPTIMIZERS.get(optimizer) or getattr(torch.optim, optimizer)
+    inner = kind([each for each in model.parameters() if each.requires_grad], lr=0.05)
     return deepspeed.initialize(model=model, optimizer=inner, config=config | PRECISIONS[precision] | more)[0]
 
 
@@ -237,6 +242,36 @@ def check_a_second_name_for_the_module():
     assert masters(second.module) == masters(first.module)
 
 
+def check_own_code_on_another_stage():
+    """What all partitions had alike goes to any. The rest is refused, unless the program says that any will do."""
+    options = {"norm": "Annealed", "optimizer": "Decaying"}
+    with Checkpointer(STORE, "deepspeed-own-code") as ckpt:
+        step(first := build(0, {"stage": 2}, **options))
+        step(normalized := build(0, {"stage": 2}, optimizer="Normalized"))
+        ckpt.commit(1, {"engine": first, "normalized": normalized})
+        ckpt.restore({"engine": (second := build(1, {"stage": 3}, **options))})
+        assert [step(second), step(second)] == [step(first), step(first)]
+        with pytest.raises(InvalidInputError, match=r"may_differ=\['normalized.optimizer'\]"):
+            ckpt.restore(state := {"normalized": build(1, {"stage": 3}, optimizer="Normalized")})
+    with Checkpointer(STORE, "deepspeed-own-code", may_differ=["normalized.optimizer"]) as ckpt:
+        ckpt.restore(state)
+    assert masters(state["normalized"].module) == masters(normalized.module)
+
+
+def check_a_step_of_an_earlier_release():
+    """It has the module as a dict, and the optimizer's options and counts among its groups."""
+    step(first := build(0, {"stage": 2}, norm="BatchNorm1d"))
+    entries = EngineState("engine", first).to_save(False)
+    pairs = zip(entries["groups"], entries.pop("optimizer").value["groups"], strict=True)
+    entries["groups"] = tuple(each | {"options": own["options"], "state": own["states"][0]} for each, own in pairs)
+    entries["module"] = dict(entries["module"].state_dict())
+    with shardline.torch.Checkpointer(STORE, "deepspeed-earlier", may_differ=["engine.module.norm.*"]) as ckpt:
+        ckpt.commit(1, {"engine": entries})
+    with Checkpointer(STORE, "deepspeed-earlier") as ckpt:
+        ckpt.restore({"engine": (second := build(1, {"stage": 2}, norm="BatchNorm1d"))})
+    assert [step(second), step(second)] == [step(first), step(first)]
+
+
 def note_masters_behind_a_freeze():
     first, second = (build(seed, {"stage": 2}, "bf16") for seed in (0, 1))
     gc.freeze()
@@ -248,6 +283,15 @@ def note_masters_behind_a_freeze():
 
 if SEEDS == "frozen":
     note_masters_behind_a_freeze()
+elif SEEDS == "own code":
+    for stage in (2, 3):
+        zero = {"stage": stage, "sub_group_size": 100}
+        for each in LAYERS:
+            compare(f"{each}-{stage}", "save", 2, [3, 5], zero=zero, norm=each)
+        for each in OPTIMIZERS:
+            compare(f"{each}-{stage}", "save", 2, [3, 5], zero=zero, optimizer=each)
+    check_own_code_on_another_stage()
+    check_a_step_of_an_earlier_release()
 elif SEEDS == "scripted":
     check_a_second_name_for_the_module()
     check_that_a_step_keeps_restored_weights()

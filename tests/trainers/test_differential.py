@@ -36,6 +36,10 @@ def test_deepspeed_trains_on_what_was_restored(run_job):
     run_job("deepspeed_differential.py", "scripted")
 
 
+def test_deepspeed_goes_through_the_own_code_of_layers_and_optimizers(run_job):
+    run_job("deepspeed_differential.py", "own code")
+
+
 def test_masters_follow_their_weights_after_gc_freeze(run_job):
     run_job("deepspeed_differential.py", "frozen")
     assert Path("follow-0").read_text() == "True"

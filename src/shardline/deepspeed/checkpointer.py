@@ -29,23 +29,23 @@ class Checkpointer(shardline.torch.Checkpointer):
     place, and the job resumes on any world size and ZeRO stage.
     """
 
-    _buffers_of_engines = frozenset[str]()
+    _unsynchronized = frozenset[str]()
 
     def adapt(self, state: State, overlap: bool) -> State:
         engines = _engines_in(state)
-        self._buffers_of_engines = frozenset(name for each in engines.values() for name in each.buffer_names())
+        self._unsynchronized = frozenset(name for each in engines.values() for name in each.layers.unsynchronized())
         return super().adapt({**state, **{key: each.to_save(overlap) for key, each in engines.items()}}, overlap)
 
     def let_differ(self, names: frozenset[str], any_shape: frozenset[str] = frozenset()) -> None:
         """DeepSpeed lets buffers such as a batch norm's drift apart, and takes the first rank's for the model's."""
-        super().let_differ(names | self._buffers_of_engines, any_shape)
+        super().let_differ(names | self._unsynchronized, any_shape)
 
     def prepare_fresh(self, state: State) -> None:
-        super().prepare_fresh({**state, **{key: each.to_save(False) for key, each in _engines_in(state).items()}})
+        super().prepare_fresh({**state, **{key: each.to_prepare() for key, each in _engines_in(state).items()}})
 
     def fill(self, pinned: Pinned, state: State, **options: Unpack[RestoreOptions]) -> None:
         engines, contents = _engines_in(state), pinned.contents(**options)
-        filled = {**state, **{key: engine.to_fill(contents) for key, engine in engines.items()}}
+        filled = {**state, **{key: engine.to_fill(contents, self._as_reader) for key, engine in engines.items()}}
         split = [each for module in _modules_in(state) for each in module.parameters() if _has_plain_partition(each)]
         with _whole_weights(() if engines or options.get("resize") else split):
             restored, of_engines = self._fill(pinned, filled, options), tuple(f"{key}." for key in engines)
@@ -56,7 +56,7 @@ class Checkpointer(shardline.torch.Checkpointer):
             refresh_masters(weights)
         cast(dict[str, Any], state).update({key: value for key, value in filled.items() if key not in engines})
         for key, engine in engines.items():
-            engine.load(filled[key])
+            engine.load(filled[key], contents)
 
     def wait_before_step(self, optimizer: Any) -> RemovableHandle:
         """It also takes an engine."""
