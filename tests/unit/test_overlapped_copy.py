@@ -54,7 +54,7 @@ def test_random_writes_to_and_beside_random_arrays(stager, monkeypatch):
         rng = random.Random(seed)
         (array, memory), replicas = random_array(rng), rng.randint(1, 3)
         state = {"w": Shard(array, array.shape, (0,) * array.ndim, rng.randrange(replicas), replicas), "step": seed}
-        first, stop = (edge - memory.ctypes.data for edge in np.lib.array_utils.byte_bounds(array))
+        first, stop = (edge - memory.ctypes.data for edge in getattr(np.lib, "array_utils", np).byte_bounds(array))
         head, tail = -(memory.ctypes.data + first) % mmap.PAGESIZE, (memory.ctypes.data + stop) % mmap.PAGESIZE
         ends, anywhere = (
             np.r_[: min(first + head, stop), max(stop - tail, first) : len(memory)],

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from shardline.coordinator.nodes.health import NodeState
 from shardline.format.records import SaveId
 from shardline.format.segments import K_MAX, M_MAX, Segment
+from shardline.plan.bits import bit_counts
 from shardline.plan.boxes import Ints, Mask
 from shardline.protocol.listing import DAMAGED, Bits, unpack_holdings
 from shardline.tiers.nodes.redundancy import fragments_per_domain, room_for, tolerated_losses, well_placed
@@ -120,7 +121,7 @@ class FragmentMap:
 
     def tolerances(self) -> Ints:
         held, k = self._held_by_domain, self._k
-        indexes = np.bitwise_count(np.bitwise_or.reduce(held)).astype(np.int64)
+        indexes = bit_counts(np.bitwise_or.reduce(held)).astype(np.int64)
         tolerated: Ints = np.minimum(indexes - k, M_MAX)
         # That is the answer for a segment with one copy of each fragment, each in another domain.
         if (is_irregular := self._has_copies | (np.count_nonzero(held, axis=0) != indexes)).any():
@@ -131,8 +132,8 @@ class FragmentMap:
         """By how many fragments `intact` falls short of each segment's width."""
         widths = np.array([segment.width for segment in self.segments], np.int64)
         limits = np.array(self.limits, np.uint8)[widths]
-        in_place: Ints = np.minimum(np.bitwise_count(self._held_by_domain), limits).sum(axis=0, dtype=np.int64)
-        has_two_on_a_node = (np.bitwise_count(self._bits & _INTACT_BITS) > 1).any(axis=0)
+        in_place: Ints = np.minimum(bit_counts(self._held_by_domain), limits).sum(axis=0, dtype=np.int64)
+        has_two_on_a_node = (bit_counts(self._bits & _INTACT_BITS) > 1).any(axis=0)
         if (is_irregular := self._has_copies | has_two_on_a_node).any():  # only these rare ones need to be worked out
             in_place[is_irregular] = list(map(len, self.only(np.flatnonzero(is_irregular)).intact()))
         return widths - in_place
@@ -169,7 +170,7 @@ class FragmentMap:
     def has_duplicates(self) -> Mask:
         """Whether each segment has some fragment intact on two nodes."""
         held = self._bits & _INTACT_BITS
-        is_so: Mask = np.bitwise_count(held).sum(axis=0) != np.bitwise_count(np.bitwise_or.reduce(held))
+        is_so: Mask = bit_counts(held).sum(axis=0) != bit_counts(np.bitwise_or.reduce(held))
         return is_so
 
     def shares_a_fragment_with(self, other: "FragmentMap") -> bool:
@@ -205,7 +206,7 @@ class FragmentMap:
     def _has_copies(self) -> Mask:
         """Whether each segment has some fragment in two domains."""
         held = self._held_by_domain
-        is_so: Mask = np.bitwise_count(held).sum(axis=0) != np.bitwise_count(np.bitwise_or.reduce(held))
+        is_so: Mask = bit_counts(held).sum(axis=0) != bit_counts(np.bitwise_or.reduce(held))
         return is_so
 
     def _by_domain(self, combine: np.ufunc, table: NDArray[Any]) -> NDArray[Any]:

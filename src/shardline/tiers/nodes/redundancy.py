@@ -8,6 +8,7 @@ from itertools import combinations, count
 import numpy as np
 
 from shardline.format.segments import M_MAX
+from shardline.plan.bits import bit_counts
 from shardline.plan.boxes import Ints
 from shardline.protocol.listing import Bits
 
@@ -25,7 +26,7 @@ def tolerated_losses(held: Bits, k: Ints) -> Ints:
 
     def surplus_without(lost: Collection[int]) -> Ints:
         left = np.bitwise_or.reduce(rows[[row for row in range(len(rows)) if row not in lost]])
-        surplus: Ints = np.bitwise_count(left).astype(np.int64) - k
+        surplus: Ints = bit_counts(left).astype(np.int64) - k
         return surplus
 
     tolerated = np.minimum(surplus_without(()), 0)
