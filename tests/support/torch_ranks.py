@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import sys
 import tempfile
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
@@ -9,18 +10,28 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any, TypeVar
 
+import pytest
 import torch
 import torch.distributed as dist
 from harness import PATIENCE, Cluster
 from one_gloo_thread import use_one_gloo_thread
-from torch.distributed.checkpoint import _async_process_executor
 from torch.distributed.device_mesh import DeviceMesh
 from torch.distributed.tensor import DTensor, distribute_tensor
 from torch.utils._pytree import tree_map_only
 
 from shardline.local.ports import Ports
+from shardline.torch.insides import release
 
 T = TypeVar("T")
+
+
+def has_torch(*oldest: int) -> bool:
+    return release() >= oldest
+
+
+def needs_torch(*oldest: int, reason: str) -> pytest.MarkDecorator:
+    """Only for a test that uses something of PyTorch's which older releases lack."""
+    return pytest.mark.skipif(not has_torch(*oldest), reason=f"This torch lacks {reason}.")
 
 
 def on_ranks(cluster: Cluster, count: int, work: Callable[..., T], *arguments: object) -> list[T]:
@@ -37,7 +48,8 @@ def _rank(rank: int, count: int, folder: Path, env: dict[str, str], work: Callab
     torch.set_num_threads(1)
     use_one_gloo_thread()
     # DCP would free an ephemeral port, which another test can take in the seconds before DCP's process listens on it.
-    _async_process_executor.get_free_port = Ports().claim_any
+    if executor := sys.modules.get("torch.distributed.checkpoint._async_process_executor"):
+        executor.get_free_port = Ports().claim_any
     dist.init_process_group("gloo", f"file://{folder}/group", timedelta(seconds=PATIENCE), count, rank)
     try:
         result = work(*arguments)
@@ -57,7 +69,7 @@ def mesh_of(*shape: int) -> DeviceMesh:
 
 
 def spread(whole: torch.Tensor, mesh: DeviceMesh, placements: Any) -> DTensor:
-    return distribute_tensor(whole.clone(), mesh, placements, src_data_rank=None)
+    return distribute_tensor(whole.clone(), mesh, placements, **({"src_data_rank": None} if has_torch(2, 7) else {}))
 
 
 def is_identical(left: torch.Tensor, right: torch.Tensor) -> bool:

@@ -18,7 +18,7 @@ from torch.distributed.tensor import DTensor, Placement, Replicate, Shard
 
 from shardline import InvalidInputError
 from shardline.adapter import PLACED, Contents, Note, Tensor
-from shardline.torch.insides import StridedShard
+from shardline.torch.insides import StridedShard, accelerator_type
 from shardline.torch.low_bit import is_low_bit
 from shardline.torch.protocols import says_where_it_lies
 from shardline.torch.tensors import PLAIN_TYPES, dtype_named, parts_of
@@ -64,8 +64,7 @@ def order_of(tensor: torch.Tensor) -> Order:
 
 def device_named(kind: str) -> str:
     """A host without that accelerator gets the tensor in its own memory."""
-    accelerator = None if kind == "cpu" else torch.accelerator.current_accelerator(check_available=True)
-    return kind if accelerator and accelerator.type == kind else "cpu"
+    return kind if kind != "cpu" and kind == accelerator_type() else "cpu"
 
 
 def zeros(shape: Any, dtype: torch.dtype, order: Order, device: Any) -> torch.Tensor:

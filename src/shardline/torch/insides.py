@@ -1,13 +1,33 @@
-"""Names that PyTorch keeps private, and that any release may move. A missing one stops only the call that uses it."""
+"""All that differs between the releases of PyTorch, and the names that it keeps private.
 
+Any release may move a private name, so a missing one stops only the call that uses it. A vendor's build such as
+2.13.0a0 lies somewhere between two releases, so this file looks for a feature wherever it can, and not at the number.
+"""
+
+import contextlib
 import importlib
+import logging
+import os
+import sys
+import zipfile
+from collections.abc import Callable, Iterator
+from functools import cache
+from multiprocessing.resource_sharer import DupFd
+from operator import attrgetter
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import torch
+import torch.distributed as dist
 
 from shardline import VersionError
 
-__all__ = ["ShardedTensor", "StridedShard", "find", "lacking", "private"]
+log = logging.getLogger("shardline")
+
+OLDEST, NEWEST_TESTED = (2, 6), (2, 14)
+
+
+def release() -> tuple[int, ...]:
+    return tuple(map(int, torch.__version__.split(".")[:2]))
 
 
 def find(module: str, name: str) -> Any:
@@ -29,6 +49,10 @@ def lacking(name: str) -> VersionError:
     return VersionError(f"This needs {name}, which torch {torch.__version__} lacks. Use a release that is tested.")
 
 
+def needing(oldest: tuple[int, int], what: str) -> VersionError:
+    return VersionError(f"{what} needs torch {oldest[0]}.{oldest[1]} or later, and this is {torch.__version__}.")
+
+
 def _private_class(module: str, name: str) -> Any:
     """If it is missing, return a class that has no instances."""
 
@@ -39,8 +63,109 @@ def _private_class(module: str, name: str) -> Any:
 
 
 if TYPE_CHECKING:
-    from torch.distributed._shard.sharded_tensor import ShardedTensor
-    from torch.distributed.tensor.placement_types import _StridedShard as StridedShard
+    from torch.distributed._shard.sharded_tensor import ShardedTensor as ShardedTensor
+    from torch.distributed.checkpoint._state_dict_stager import StateDictStager as StateDictStager
+    from torch.distributed.tensor.placement_types import _StridedShard
+
+    StridedShard = _StridedShard
 else:
     ShardedTensor = _private_class("torch.distributed._shard.sharded_tensor", "ShardedTensor")
+    StateDictStager = _private_class("torch.distributed.checkpoint._state_dict_stager", "StateDictStager")
     StridedShard = _private_class("torch.distributed.tensor.placement_types", "_StridedShard")
+
+
+def accelerator_type() -> str | None:
+    """2.6 raises if there is none, and later releases name the one that they were built for."""
+    accelerator = torch.accelerator.current_accelerator() if torch.accelerator.is_available() else None
+    return accelerator.type if accelerator else None
+
+
+def store_of(group: dist.ProcessGroup) -> dist.Store:
+    if hasattr(group, "get_group_store"):  # from 2.9 on
+        return group.get_group_store()
+    return dist.distributed_c10d._get_process_group_store(group)
+
+
+def shard_order(spec: Any) -> dict[int, tuple[int, ...]]:
+    """The mesh's axes in the order in which they cut each dimension, which a DTensor can state from 2.10 on."""
+    return dict(getattr(spec, "shard_order", None) or ())
+
+
+_has_shard_order = hasattr(find("torch.distributed.tensor._dtensor_spec", "DTensorSpec"), "shard_order")
+beyond_placements: Callable[[Any], object] = attrgetter("shard_order") if _has_shard_order else hash
+"""Tells apart the layouts whose placements are equal. Before 2.10, a strided placement equals a plain one."""
+
+_fsdp_classes = find("torch.distributed.fsdp._fully_shard._fully_shard", "get_cls_to_fsdp_cls")
+
+
+def may_have_met_fsdp(mesh: Any) -> bool:
+    """FSDP derives one mesh from another, which shows even in another process's tensor. Before 2.10 nothing tells."""
+    return bool(not _fsdp_classes or _fsdp_classes() or mesh._root_mesh is not None)
+
+
+def parameters_of_fsdp() -> Iterator[Any]:
+    """Yield FSDP's record of each parameter that it has cut in this process. A module once had at most one group."""
+    for reference in list(private("torch.distributed._composable_state", "_module_state_mapping").values()):
+        groups = getattr(state := reference(), "_fsdp_param_groups", None)
+        for group in filter(None, [getattr(state, "_fsdp_param_group", None)] if groups is None else groups):
+            yield from group.fsdp_params
+
+
+def check_release_for_dcp() -> None:
+    """The DCP backend relies on more than DCP promises."""
+    if release() < OLDEST:
+        raise needing(OLDEST, "The DCP backend")
+    if release() > NEWEST_TESTED:
+        _warn_once(torch.__version__)
+
+
+@cache
+def _warn_once(version: str) -> None:
+    log.warning("The DCP backend is tested up to torch %d.%d, and this is %s.", *NEWEST_TESTED, version)
+
+
+def is_from_cache(plan: object) -> bool:
+    """2.6 has no cache of plans."""
+    return not getattr(plan, "usable", True)
+
+
+def avoid_unsafe_cache(planner: Any) -> None:
+    """Before 2.12, a rank caches its plan before the others have it. If that save fails, the next loses new entries.
+
+    A vendor's 2.12.0a0 may be older than the fix.
+    """
+    if release() < (2, 13) and getattr(planner, "_enable_plan_caching", False):
+        planner._enable_plan_caching = False
+
+
+def default_stager() -> Any:
+    """Return the stager that `async_save` would make for itself, or None before 2.9."""
+    if not (options := find("torch.distributed.checkpoint.staging", "StagingOptions")):
+        return None
+    return private("torch.distributed.checkpoint.staging", "DefaultStager")(options(False, False, False, False))
+
+
+def unpacked_bytes(archive: Any, file: Any) -> int:
+    """Ask torch's own reader if it can tell, as from 2.13 on. Another may find another index in a forged archive."""
+    if hasattr(archive, "get_record_size"):
+        return sum(map(archive.get_record_size, archive.get_all_records()))
+    return sum(member.file_size for member in zipfile.ZipFile(file).infolist())
+
+
+def decoders_of(place: object) -> list[Any]:
+    """Return what undoes the transforms, such as compression, of an item in a DCP folder."""
+    if not (descriptors := getattr(place, "transform_descriptors", None)):
+        return []
+    if not (registry := find("torch.distributed.checkpoint._extension", "ExtensionRegistry")):
+        raise needing((2, 7), "A compressed DCP folder")
+    return list(registry().from_descriptor_list(descriptors))
+
+
+def prepare_for_exit() -> None:
+    """`async_save` passes tensors to its process through a thread of `multiprocessing`, which starts on first use.
+
+    Three releases of Python refuse that thread once the main module has ended, so there we use it beforehand.
+    """
+    if (3, 12) <= sys.version_info < (3, 12, 3):
+        with contextlib.suppress(RuntimeError), open(os.devnull) as file:  # If it has ended, `async_save` raises too.
+            os.close(DupFd(file.fileno()).detach())

@@ -16,6 +16,7 @@ from torch.distributed.tensor import DTensor
 from shardline import State
 from shardline.adapter import Box, FlatState, LocatedState, Recorder, Scalars, Sources, pack_plain
 from shardline.torch import tensors
+from shardline.torch.insides import beyond_placements
 from shardline.torch.orders import Orders
 from shardline.torch.protocols import MARKS
 from shardline.torch.tensors import InStorage, Sharder, require_dense
@@ -110,7 +111,7 @@ class Locator:
             local, mesh, placements, order, meta = tensor, None, None, None, None
             if type(tensor) is DTensor:
                 local, spec = tensor._local_tensor, tensor._spec
-                mesh, placements, order, meta = spec.mesh, spec.placements, spec.shard_order, spec.tensor_meta
+                mesh, placements, order, meta = spec.mesh, spec.placements, beyond_placements(spec), spec.tensor_meta
             try:
                 storage, pointer = local.untyped_storage(), local.data_ptr()
                 shape, strides, size, is_cpu = local.shape, local.stride(), storage.nbytes(), local.is_cpu

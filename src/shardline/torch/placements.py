@@ -15,12 +15,10 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from torch.distributed.tensor import Replicate, Shard
 
-from shardline.torch.insides import StridedShard, find, private
+from shardline.torch.insides import StridedShard, may_have_met_fsdp, parameters_of_fsdp, shard_order
 
 if TYPE_CHECKING:
     from torch.distributed.tensor._dtensor_spec import DTensorSpec
-
-_fsdp_classes = find("torch.distributed.fsdp._fully_shard._fully_shard", "get_cls_to_fsdp_cls")
 
 Runs = list[range]
 """The global indexes along one dimension that a rank holds, in the order in which it holds them."""
@@ -76,8 +74,8 @@ def place(spec: DTensorSpec, coordinate: Sequence[int], held: Sequence[int]) -> 
 
 
 def may_be_of_fsdp(spec: DTensorSpec) -> bool:
-    """FSDP needs a mesh with names, and derives another from it. That shows even in another process's tensor."""
-    return bool(spec.mesh.mesh_dim_names and (not _fsdp_classes or _fsdp_classes() or spec.mesh._root_mesh is not None))
+    """FSDP needs a mesh with names."""
+    return bool(spec.mesh.mesh_dim_names) and may_have_met_fsdp(spec.mesh)
 
 
 def _choices(spec: DTensorSpec, dimension: int, coordinate: Sequence[int], held: Sequence[int]) -> list[Runs]:
@@ -105,7 +103,7 @@ def _cuts_of(spec: DTensorSpec, dimension: int) -> Cuts:
         for axis, placement in enumerate(spec.placements)
         if isinstance(placement, Shard | StridedShard) and placement.dim % spec.ndim == dimension
     }
-    return tuple(cuts[axis] for axis in dict(spec.shard_order or ()).get(dimension, cuts))
+    return tuple(cuts[axis] for axis in shard_order(spec).get(dimension, cuts))
 
 
 def _orders_of(cuts: Cuts) -> list[Cuts]:
@@ -124,13 +122,11 @@ def _dimensions_of_fsdp() -> Iterator[tuple[object, int, Cuts, int]]:
 
     PyTorch pairs the items of tensors that agree in these, so the same holds for gradients, moments and copies.
     """
-    for reference in list(private("torch.distributed._composable_state", "_module_state_mapping").values()):
-        for group in getattr(reference(), "_fsdp_param_groups", ()):
-            for parameter in group.fsdp_params:
-                spec, dimension = parameter._sharding_spec, parameter.fsdp_placement.dim
-                for axis, name in enumerate(spec.mesh.mesh_dim_names or ()):
-                    if (name,) == parameter.shard_mesh.mesh_dim_names:
-                        yield spec.mesh, spec.shape[dimension], _cuts_of(spec, dimension), axis
+    for parameter in parameters_of_fsdp():
+        spec, dimension = parameter._sharding_spec, parameter.fsdp_placement.dim
+        for axis, name in enumerate(spec.mesh.mesh_dim_names or ()):
+            if (name,) == parameter.shard_mesh.mesh_dim_names:
+                yield spec.mesh, spec.shape[dimension], _cuts_of(spec, dimension), axis
 
 
 def _cut(length: int, cuts: Cuts, coordinate: Sequence[int]) -> Runs:

@@ -27,6 +27,7 @@ from shardline import DataLossError, InvalidInputError, NotFoundError, PerRank, 
 from shardline.torch import Checkpointer
 from shardline.torch.broadcast import ring, shares
 from shardline.torch.broadcast.votes import Votes
+from shardline.torch.insides import store_of
 from shardline.worker.restore.blocks import RestoreTarget
 from shardline.worker.restore.pinned import Pinned
 
@@ -194,7 +195,7 @@ def test_one_rank_s_error_is_raised_on_all_and_they_can_try_again(healthy):
 
 def read_a_snapshot_and_lose_it(store, run, hosts, holder):
     """Rank 1 learns of the loss while rank 0 waits for it in a vote."""
-    marks, agree, expect = dist.group.WORLD.get_group_store(), Votes.agree, Pinned.expect
+    marks, agree, expect = store_of(dist.group.WORLD), Votes.agree, Pinned.expect
 
     def mark_and_agree(votes):
         marks.set("has planned", "")

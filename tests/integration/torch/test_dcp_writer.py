@@ -89,11 +89,11 @@ def test_a_save_without_collectives_uses_only_the_group_that_it_was_given(health
 
 @pytest.mark.parametrize("kind", [StorageWriter, StorageReader])
 def test_the_backend_refuses_a_torch_that_is_too_old(kind, monkeypatch):
-    for version in ("2.9.1", "2.11.0+cu130", "2.12.1"):
+    for version in ("2.4.0", "2.5.1+cu124"):
         monkeypatch.setattr(torch, "__version__", version)
-        with pytest.raises(VersionError, match=r"need torch 2\.13"):
+        with pytest.raises(VersionError, match=r"needs torch 2\.6"):
             kind("shardline://127.0.0.1:1", "run", 1)
-    for version in ("2.13.0a0+git1234", "3.0.0"):
+    for version in ("2.6.0a0+df5bbc09d1.nv24.12", "2.11.0+cu130", "2.13.0a0+git1234", "3.0.0"):
         monkeypatch.setattr(torch, "__version__", version)
         assert kind("shardline://127.0.0.1:1", "run", 1).step == 1
 

@@ -9,6 +9,7 @@ from datetime import timedelta
 import torch.distributed as dist
 
 from shardline import DataLossError, InvalidInputError, NotFoundError, RefusedError, UnavailableError
+from shardline.torch.insides import store_of
 
 _PASSED = "passed"
 _KINDS = {each.__name__: each for each in (DataLossError, InvalidInputError, NotFoundError, RefusedError)}
@@ -19,7 +20,7 @@ class Votes:
     """One restore's votes, in order. The first verdict that is written for a vote stands, so all ranks get the same."""
 
     def __init__(self, group: dist.ProcessGroup, name: str, timeout: float) -> None:
-        self._store, self._name, self._timeout = group.get_group_store(), name, timeout
+        self._store, self._name, self._timeout = store_of(group), name, timeout
         self._rank, self._size = group.rank(), group.size()
         self._passed = 0
 

@@ -10,15 +10,14 @@ import zipfile
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
-from typing import Any, cast
-
-from torch.distributed.checkpoint._extension import ExtensionRegistry
+from typing import Any
 
 from shardline.admin.transfer import safetensors
 from shardline.admin.transfer.importing import READ_BYTES
 from shardline.errors import InvalidInputError, ShardlineError
 from shardline.torch.dcp import unpickling
 from shardline.torch.dcp.allowance import OverdrawnError, allowance, charge, charge_for_copying
+from shardline.torch.insides import decoders_of
 from shardline.torch.tensors import bytes_of, name_of
 from shardline.worker.state import Box
 
@@ -63,11 +62,11 @@ def open_item(path: Path, place: Any, name: str, expected_bytes: int = 0) -> Ite
     what = f"{name!r} in {place.relative_path}"
     with path.open("rb") as file, naming_damage(what, is_entry=True):
         item: Any = _Window(file.fileno(), place.offset, place.length)
-        if not place.transform_descriptors:
+        if not (decoders := decoders_of(place)):
             yield item
             return
-        for extension in ExtensionRegistry().from_descriptor_list(place.transform_descriptors):
-            item = cast(Any, extension).transform_from(item)
+        for decoder in decoders:
+            item = decoder.transform_from(item)
         with tempfile.TemporaryFile() as unpacked:  # An archive is read from its end, and may not fit in memory.
             with allowance(place.length):
                 for data in iter(partial(item.read, READ_BYTES), b""):
@@ -88,7 +87,7 @@ def load_value(data: bytes) -> Any:
 def read_chunk(path: Path, place: Any, box: Box) -> Iterator[bytes]:
     """A chunk is a zip archive. Reading its member as one checks the CRC, and needs no room for all of it."""
     size = math.prod(box.shape) * box.itemsize
-    if place.length == size and not place.transform_descriptors:  # It has no archive, but a place among safetensors.
+    if place.length == size and not decoders_of(place):  # It has no archive, but a place among safetensors.
         yield from safetensors.read_piece(path, place.offset, box)
         return
     with open_item(path, place, box.name, size) as file:

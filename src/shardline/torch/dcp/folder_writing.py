@@ -67,7 +67,8 @@ def _item_of(slab: Slab) -> dcp.WriteItem:
     chunk = dcp.ChunkStorageMetadata(torch.Size(slab.offset), torch.Size(slab.shape))
     properties = dcp.metadata.TensorProperties(dtype_named(tensor.dtype, tensor.name))
     index = dcp.metadata.MetadataIndex(tensor.name, slab.offset)
-    return dcp.WriteItem(index, WriteItemType.SHARD, None, TensorWriteData(chunk, properties, torch.Size(tensor.shape)))
+    data = TensorWriteData(chunk, properties, torch.Size(tensor.shape))
+    return dcp.WriteItem(index, WriteItemType.SHARD, tensor_data=data)
 
 
 def _tensor_of(slab: Slab, data: Any) -> torch.Tensor:

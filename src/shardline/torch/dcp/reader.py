@@ -50,12 +50,12 @@ from shardline.torch.dcp.targets import (
     nest_anew,
     warn_of_unasked,
 )
-from shardline.torch.dcp.versions import require_supported_torch
 from shardline.torch.extra_state import (
     is_extra_state,
     is_no_pickle,
     require_safe_extra_state,
 )
+from shardline.torch.insides import check_release_for_dcp
 from shardline.torch.loaders import let_loaders_be_asked
 from shardline.torch.modules import renames
 from shardline.torch.optimizers import refuse_fresh_optimizer, refuse_reordered_groups
@@ -84,7 +84,7 @@ class StorageReader(dcp.StorageReader):
     def __init__(
         self, store: StoreAddress, run: str, step: int | Literal["held"] | None = None, **options: Any
     ) -> None:
-        require_supported_torch()
+        check_release_for_dcp()
         if options.get("start_from") is not None:
             raise InvalidInputError(
                 "A StorageReader only reads, so it cannot have the store keep the step in `start_from`. Restore with "

@@ -22,6 +22,7 @@ from shardline.format.values import registered_enums
 from shardline.torch.dcp.allowance import OBJECT_BYTES, allowance, bytes_in, charge, charge_for_walking
 from shardline.torch.dcp.generators import NUMPY_GENERATORS, require_sound_generator
 from shardline.torch.dcp.nesting import Outline
+from shardline.torch.insides import unpacked_bytes
 
 _ALLOWED = {
     "_codecs": "encode",
@@ -400,5 +401,5 @@ def _open_archive(file: Any) -> Any:
     file.seek(0)
     if "constants.pkl" in (archive := torch._C.PyTorchFileReader(file)).get_all_records():
         raise ValueError("it is a TorchScript program, which is never run")
-    charge(sum(map(archive.get_record_size, archive.get_all_records())))  # They may be compressed.
+    charge(unpacked_bytes(archive, file))  # They may be compressed.
     return archive

@@ -6,6 +6,7 @@ import itertools
 import logging
 import os
 import secrets
+import sys
 import traceback
 from collections import defaultdict
 from collections.abc import Iterator
@@ -17,6 +18,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from torch.distributed.checkpoint.planner import WriteItemType
+from torch.distributed.checkpoint.staging import AsyncStager
 from torch.distributed.checkpoint.storage import WriteResult
 from torch.distributed.checkpoint.utils import _DistWrapper
 from torch.futures import Future
@@ -32,12 +34,13 @@ from shardline.torch.dcp.backend import done, refuse_checkpoint_id, seated
 from shardline.torch.dcp.launches import RankInfo, job_of
 from shardline.torch.dcp.paths import tree_entries
 from shardline.torch.dcp.places import digests_of_moments, first_to_differ, refuse_misplaced, split_optimizer_error
+from shardline.torch.dcp.staging import mend, staged
 from shardline.torch.dcp.unpickling import ZIP_MAGIC
-from shardline.torch.dcp.versions import prepare_for_exit, require_supported_torch
 from shardline.torch.extra_state import (
     require_restorable_extra_state,
 )
 from shardline.torch.group import identity
+from shardline.torch.insides import avoid_unsafe_cache, check_release_for_dcp, is_from_cache, prepare_for_exit
 from shardline.torch.tensors import data_of
 from shardline.torch.values import to_plain
 
@@ -53,7 +56,7 @@ _calls = itertools.count(1)
 _ZIP_END, _ZIP_END_BYTES = b"PK\x05\x06", 22
 
 
-class StorageWriter(dcp.StorageWriter):
+class StorageWriter(dcp.StorageWriter, AsyncStager):
     """Pass this as the `storage_writer` of `dcp.save` or `dcp.async_save` to save one step.
 
     `dcp.save` returns once the step is committed, and raises if it is skipped or fails. `options` are those of
@@ -64,8 +67,10 @@ class StorageWriter(dcp.StorageWriter):
     is replaced. `overwrite=True` means more than in DCP: as in the Checkpointer, the job may begin the run again.
     """
 
+    _synchronize_after_execute = False
+
     def __init__(self, store: StoreAddress, run: str, step: int, *, generation: int = 0, **options: Any) -> None:
-        require_supported_torch()
+        check_release_for_dcp()
         prepare_for_exit()
         self.step, self._generation = step, generation
         self._store, self._run = check_store(store), check_run_name(run)
@@ -85,15 +90,20 @@ class StorageWriter(dcp.StorageWriter):
         """There is none. But DCP asks, for its log, and that is all that a writer sees of the program's own thread."""
         if not self._is_called:
             self._call, self._is_called = next(_calls), True
+        mend(sys._getframe(1).f_locals.get("kwargs", {}).get("async_stager"))  # It would be used in place of `stage`.
+
+    def stage(self, state_dict: dict[str, Any]) -> Any:
+        return staged(state_dict)
 
     @property
     def _seconds_max(self) -> float:
         return float(self._options.get("save_deadline", 600) + self._options.get("timeout", 600))
 
     def set_up_storage_writer(self, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
-        self._rank_info = job_of(self._store, self._run).rank_info_of(kwargs.get("rank", 0))
         self._is_coordinator, ranks = is_coordinator, _ranks_of_this_save()
-        _set_cache_key(_local_of_this_save(dcp.SavePlanner), _OWN_CACHE)
+        self._rank_info = job_of(self._store, self._run).rank_info_of(kwargs.get("rank", ranks.rank))
+        avoid_unsafe_cache(planner := _local_of_this_save(dcp.SavePlanner))
+        _set_cache_key(planner, _OWN_CACHE)
         is_alone = not (dist.is_initialized() and ranks.use_dist)
         self._has_coordinator = kwargs.get("use_collectives", True) or is_alone
         if not self._has_coordinator and (not self._rank_info or self._rank_info.world_size != ranks.get_world_size()):
@@ -115,7 +125,7 @@ class StorageWriter(dcp.StorageWriter):
             return [replace(plan, storage_data=self._rank_info) for plan in plans]
         job_of(self._store, self._run).gate.enter(self._seconds_max)
         self._split_moment = first_to_differ(plan.storage_data[1] for plan in plans if plan.storage_data)
-        if not all(plan.usable for plan in plans):
+        if any(map(is_from_cache, plans)):
             return seated(plans, _AS_CACHED)
         launch = self._rank_info.launch if self._rank_info else ""
         if any(plan.storage_data[0] != (rank, len(plans), launch) for rank, plan in enumerate(plans)):

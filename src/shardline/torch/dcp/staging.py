@@ -1,0 +1,65 @@
+"""The copy of the state that `dcp.async_save` takes before it returns.
+
+DCP's stager takes `new_empty` of a tensor that wraps others, and copies the attributes. If that gives a plain tensor,
+as for torchao's float8 weights, nobody ever writes its memory. So the stager gets such a tensor's items in its place.
+"""
+
+import contextlib
+import copy
+from typing import Any
+
+import torch
+from torch.distributed.tensor import DTensor
+
+from shardline import InvalidInputError
+from shardline.torch.insides import ShardedTensor, StateDictStager, default_stager, needing, private
+from shardline.torch.protocols import says_where_it_lies
+from shardline.torch.tensors import PLAIN_TYPES, bytes_of, data_of
+
+
+def staged(state: dict[str, Any]) -> Any:
+    if stager := default_stager():
+        with contextlib.closing(stager):
+            mend(stager)
+            return stager.stage(state)
+    walk = private("torch.distributed._state_dict_utils", "_iterate_state_dict")
+    with torch.no_grad():
+        return walk(state, *[lambda tensor, *_: _on_host(tensor)] * 3, type_check=False)
+
+
+def mend(stager: object) -> None:
+    """This changes nothing for the tensors that the stager copies correctly by itself."""
+    if type(copier := getattr(stager, "_state_dict_stager", None)) is StateDictStager:
+        copier.__class__ = _Copier
+
+
+class _Copier(StateDictStager):
+    def _offload_tensor(self, x: torch.Tensor, memo: dict[int, Any], non_blocking: bool = False) -> Any:
+        base: Any = super()
+        is_wrapper = type(x) not in PLAIN_TYPES and not isinstance(x, DTensor | ShardedTensor) and not x.data_ptr()
+        if is_wrapper and not says_where_it_lies(x):
+            return base.deepcopy_with_tensor_offload(_items_of(x), memo, non_blocking=non_blocking)
+        made = base._offload_tensor(x, memo, non_blocking)
+        if is_wrapper and type(made) is not type(x):
+            raise InvalidInputError(f"`async_save` cannot copy a {type(x).__name__}. Use `dcp.save`.")
+        return made
+
+
+def _items_of(tensor: torch.Tensor) -> torch.Tensor:
+    """Return a plain tensor with the bytes that `dcp.save` would take, and refuse what that refuses."""
+    data_of(f"a tensor of shape {tuple(tensor.shape)}", tensor)
+    items = view = bytes_of(tensor)
+    if type(view) is not torch.Tensor:
+        (items := torch.empty(view.shape, dtype=torch.uint8, device="cpu")).copy_(view)
+    return items.view(tensor.dtype).squeeze(-1)
+
+
+def _on_host(tensor: Any) -> Any:
+    """For the releases that have no stager worth using. That of 2.6 does not even copy what is on the host."""
+    if says_where_it_lies(tensor) and not isinstance(tensor, ShardedTensor):
+        raise needing((2, 9), "`async_save` of a tensor that lists its own shards")
+    if isinstance(tensor, DTensor):
+        return DTensor(_on_host(tensor._local_tensor), tensor._spec, requires_grad=False)
+    if isinstance(tensor, ShardedTensor):
+        return copy.deepcopy(tensor) if (moved := tensor.cpu()) is tensor else moved
+    return (tensor.detach() if type(tensor) in PLAIN_TYPES else _items_of(tensor)).to("cpu", copy=True)
