@@ -1,4 +1,7 @@
-"""Stores and archives of record format 6 open whole, and their runs go on (tests/fixtures/make_stores.py)."""
+"""Stores and archives of record formats 6 and 7 open whole, and their runs go on.
+
+tests/fixtures/make_stores.py and make_archives.py say what they hold.
+"""
 
 import subprocess
 from pathlib import Path
@@ -14,11 +17,15 @@ from shardline.runtime.tasks import run_on_new_loop
 SHAPE = 6, 9
 
 
+def extract(name, to):
+    fixture = Path(__file__).parents[2] / "fixtures" / name
+    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", fixture, "--directory", to], check=True)
+    return to
+
+
 @pytest.fixture
 def old(tmp_path):
-    fixture = Path(__file__).parents[2] / "fixtures" / "stores-6.tar.xz"
-    subprocess.run(["tar", "--extract", "--no-same-owner", "--file", fixture, "--directory", tmp_path], check=True)
-    return tmp_path
+    return extract("stores-6.tar.xz", tmp_path)
 
 
 async def upload(folder, bucket):
@@ -27,14 +34,15 @@ async def upload(folder, bucket):
         assert await objects.create(str(path.relative_to(folder)), path.read_bytes())
 
 
-def go_on(store, run, steps, **options):
-    """Restore every step, and commit step 6."""
+def go_on(store, run, steps, commits=(6,), **options):
+    """Restore every step, and commit some more."""
     assert store.steps(run) == steps
     with store.launch(run, 1, hosts=1, **options) as job:
         for asked, step in *zip(steps, steps, strict=True), (None, steps[-1]):
             found, restored = job.restore_tensor(saved := tensor_of(step, SHAPE), asked)
             assert found == step and (restored == saved).all()
-        job.commit(6, tensor_of(6, SHAPE))
+        for step in commits:
+            job.commit(step, tensor_of(step, SHAPE))
     return store.steps(run)
 
 
@@ -66,3 +74,16 @@ def test_an_archive_whose_latest_the_store_has_retired_goes_on_and_loses_nothing
     with Hosted(old / "folder", old / "logs") as folder:
         go_on(folder, "run", [1, 4, 5], archive=old / "archive")
         assert [each.step for each in Admin(old / "archive").checkpoints("run")] == [1, 2, 6]
+
+
+@pytest.mark.parametrize("kind", ["servers", "folder", "bucket"])
+def test_a_store_of_format_7_goes_on_with_its_archive_and_its_marks(tmp_path, request, kind):
+    place, archive = extract("stores-7.tar.xz", tmp_path) / kind, tmp_path / f"{kind}-archive"
+    if kind == "bucket":
+        run_on_new_loop(upload(place, place := request.getfixturevalue("bucket")))
+    with Cluster(place, nodes=3) if kind == "servers" else Hosted(place, tmp_path / "logs") as store:
+        assert go_on(store, "run", [1, 3, 4, 7, 8], [9, 10], archive=archive) == [1, 3, 4, 9, 10]
+    with Hosted(archive, tmp_path / "archive-logs") as second:
+        steps = second.steps("run")
+        assert {1, 2, 3, 10} <= set(steps)
+        assert go_on(second, "run", steps, [11])[-1] == 11
