@@ -102,6 +102,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [A first save continues the run, and retention belongs to it](continuing-a-run.md)
 - [What a job may do to a run](jobs-and-runs.md)
 - [A checkpoint keeps the retention that it was committed under](earlier-retention.md)
+- [Retention spares the highest steps](highest-steps.md)
 - [Verbs that delete: drain, rm and kept steps](operators-verbs.md)
 - [Removing a run, and giving up a lost step](removing-runs.md)
 - [Timelines of saves and restores](timelines.md)

@@ -255,9 +255,11 @@ class Model:
         return save.step > rewind.step or any(not self.precedes(save, each) for each in targets)
 
     def may_be_retired(self, save: Save, at: float) -> bool:
-        """A step that a rewind went past may go at the next commit, if the run has more than it keeps."""
+        """A step goes only once the run has as many higher ones as it keeps, and as many that count as newer."""
         run, keep_last = save.launch.run, save.launch.keep_last
         others = [each for each in self.changes_of(run) if each.step != save.step and each.possible < at]
+        if len({each.step for each in others if each.step > save.step}) < keep_last:
+            return False
         later = [each for each in others if not self.precedes(each, save)]
         commits = [each for each in later if isinstance(each, Save)]
         rewinds = (each for each in later if isinstance(each, Rewind) and self._may_go_past(each, save))

@@ -108,4 +108,7 @@ def why_retention_is_wrong(gone: Checkpoint, before: Run, run: Run, launch: Laun
     better = Counter(each.is_rescue for each in (*before.checkpoints, run.checkpoints[-1]) if worth(each) > worth(gone))
     if max(better[False], better[gone.is_rescue]) < own.keep_last:
         return f"though it was committed under keep_last={own.keep_last}"
+    rivals = (each for each in (*before.checkpoints, run.checkpoints[-1]) if gone.is_rescue or not each.is_rescue)
+    if len({each.step for each in rivals if each.step > gone.step}) < (count := max(keep_last, own.keep_last)):
+        return f"though it was among the highest {count}"
     return ""

@@ -3,6 +3,7 @@
 import secrets
 from functools import partial
 
+import pytest
 from commands import shardline
 from open_bugs import beside_a_control, demand
 
@@ -19,7 +20,7 @@ def has_step(store, run, step):
         return False
 
 
-@beside_a_control("manager", "torchtitan", "shardline", reason="`load_step` rewinds the run.")
+@pytest.mark.parametrize("manager", ["torchtitan", "shardline"])
 def test_a_job_that_goes_on_from_load_step_leaves_the_later_step(healthy, tmp_path, manager):
     run, files, is_stock = secrets.token_hex(8), tmp_path / "files", manager == "torchtitan"
     place = ("--checkpoint.folder", files) if is_stock else use(healthy, run)
@@ -30,7 +31,7 @@ def test_a_job_that_goes_on_from_load_step_leaves_the_later_step(healthy, tmp_pa
     assert is_there()
     again = "--checkpoint.load_step", 5, "--checkpoint.interval", 1, "--training.steps", 8
     assert list(Job(tmp_path / "second", 1, (*options, *again), setup=setup).finish().losses) == [6, 7, 8]
-    demand(is_there(), "step 9 is gone, though it was the run's highest")
+    assert is_there()
 
 
 @beside_a_control(

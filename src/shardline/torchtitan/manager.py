@@ -108,7 +108,8 @@ class CheckpointManager(stock.CheckpointManager):
             # The stages' pickles of one loader differ in a seed, and a restore converts one rank's count of tokens.
             options["may_differ"] = [*patterns, f"{DATALOADER}.dp_rank_*[0-9]", f"{TRAIN_STATE}.ntokens_seen"]
         self._checkpointer = Checkpointer(store, config.run, read_only=config.load_only, keep_last=keep_last, **options)
-        self._rotation = Rotation(self._checkpointer, config.keep_latest_k)  # Committed snapshots must oust no save.
+        # Committed snapshots must oust no save.
+        self._rotation = Rotation(self._checkpointer, config.keep_latest_k, by_step=True)
         logger.info(
             f"Shardline replaces that folder with run {config.run!r} at {store}. Saves go on in the background, "
             "whatever checkpoint.async_mode says, and one that comes while another is in flight is skipped."

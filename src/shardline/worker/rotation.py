@@ -14,8 +14,9 @@ log = logging.getLogger("shardline")
 class Rotation:
     """All ranks make one, and rank 0 acts. The store spares each save until it is released here."""
 
-    def __init__(self, ckpt: Checkpointer, limit: int | None) -> None:
-        self._ckpt, self._limit = ckpt, limit
+    def __init__(self, ckpt: Checkpointer, limit: int | None, by_step: bool = False) -> None:
+        """With `by_step`, the trainer takes its lowest steps for the oldest, even once it has gone back."""
+        self._ckpt, self._limit, self._by_step = ckpt, limit, by_step
         self._replacement: Save | None = None
         self.best_steps: tuple[int, ...] = ()
         """Each save that was the best so far. If the last one has failed, the one before it stays."""
@@ -48,8 +49,8 @@ class Rotation:
             return
         try:
             steps = self._ckpt.spared_steps()
-            best = self._best_among(steps)
-            for step in [each for each in steps[:-1] if each != best][: max(len(steps) - self._limit, 0)]:
+            best, oldest = self._best_among(steps), sorted(steps) if self._by_step else steps[:-1]
+            for step in [each for each in oldest if each != best][: max(len(steps) - self._limit, 0)]:
                 self._ckpt.release(step)
         except ShardlineError as error:
             log.warning("The run's oldest steps stay until its next save. %s", error)

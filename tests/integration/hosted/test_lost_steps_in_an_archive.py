@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 from commands import shardline
 from harness import tensor_of
-from open_bugs import beside_a_control, demand
 
 from integration.hosted.test_archive import steps_in
 from shardline import Admin
@@ -70,7 +69,7 @@ def test_the_rewind_that_rm_advises_costs_the_archive_nothing(folder, archive):
     assert steps_in(archive) == [20, 21]
 
 
-@beside_a_control("is_given_up", True, False, reason="The archive takes the lost step for one that a user has left.")
+@pytest.mark.parametrize("is_given_up", [True, False])
 def test_the_archive_keeps_a_lost_step_that_a_rewind_has_gone_past(folder, archive, is_given_up):
     lose_latest(folder)
     shardline(folder, "rewind", "run", 10)
@@ -78,4 +77,4 @@ def test_the_archive_keeps_a_lost_step_that_a_rewind_has_gone_past(folder, archi
         shardline(folder, "rm", "run", 20, "--lost", "--yes")
     with contextlib.suppress(InvalidInputError):
         restart(folder, archive)
-    demand(20 in steps_in(archive), f"The archive has only steps {steps_in(archive)}.")
+    assert 20 in steps_in(archive)

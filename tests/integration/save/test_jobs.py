@@ -51,7 +51,7 @@ def test_overwrite_begins_a_run_again(healthy: Cluster) -> None:
     with healthy.launch("begun-again", 2, overwrite=True) as job:
         for step in (1, 2, 3):
             job.commit(step)
-    assert healthy.steps("begun-again") == [1, 2, 3]
+    assert healthy.steps("begun-again") == [98, 99, 1, 2, 3]
 
 
 def test_a_job_that_joins_restores_and_leaves_costs_the_running_one_nothing(cluster: Cluster) -> None:

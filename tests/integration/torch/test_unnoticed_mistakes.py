@@ -21,12 +21,12 @@ pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 REFUSALS = ShardlineError, dcp.CheckpointException
 
 
-@beside_a_control("overwrite", False, True, reason="The option begins the run again, where DCP's replaces one step.")
+@pytest.mark.parametrize("overwrite", [False, True])
 def test_a_dcp_script_that_overwrites_its_own_steps_leaves_the_later_ones(healthy, overwrite):
     with healthy.launch(run := secrets.token_hex(8), 1) as job:
         job.commit(100)
     on_ranks(healthy, 1, save_the_first_steps, run, overwrite)
-    demand(100 in healthy.steps(run), f"the run has only {healthy.steps(run)}")
+    assert 100 in healthy.steps(run)
 
 
 def save_the_first_steps(store, run, overwrite):
