@@ -10,6 +10,7 @@ from typing import NoReturn
 
 from shardline.errors import InvalidInputError
 from shardline.protocol.operator_api import Deletion
+from shardline.rpc.manifests import Named
 
 
 def refuse(name: str, wanted: str, value: object) -> NoReturn:
@@ -36,6 +37,10 @@ def check_step(step: object) -> int:
 
 def check_step_if_named(step: object) -> int | None:
     return None if step is None else check_step(step)
+
+
+def check_step_or_sound(step: object) -> Named:
+    return "sound" if isinstance(step, str) and step == "sound" else check_step_if_named(step)
 
 
 def check_steps(steps: object) -> list[int]:

@@ -16,6 +16,7 @@ from shardline.admin.arguments import (
     check_flags,
     check_step,
     check_step_if_named,
+    check_step_or_sound,
     check_steps,
     check_timeout,
     refuse,
@@ -59,7 +60,7 @@ from shardline.protocol.query_api import (
 )
 from shardline.rpc.client import LeaderClient, R
 from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_store
-from shardline.rpc.manifests import list_tensors, look_at
+from shardline.rpc.manifests import Named, find, list_tensors, look_at
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_on_new_loop
 from shardline.worker.save.continuity import memory_of
@@ -108,20 +109,20 @@ class Admin:
         run = None if run is None else check_run_name(run)
         return _run(self._access.checkpoints(run))
 
-    def find(self, run: str, step: int | None = None) -> Checkpoint:
+    def find(self, run: str, step: Named = None) -> Checkpoint:
         """Return a step's record, or by default the latest's, or raise `NotFoundError`."""
-        return self._ask(Find(check_run_name(run), check_step_if_named(step)), Found).checkpoint
+        return self._ask(find(check_run_name(run), check_step_or_sound(step)), Found).checkpoint
 
     def describe(
-        self, run: str, step: int | None = None, is_wanted: Callable[[str], bool] = lambda _: True
+        self, run: str, step: Named = None, is_wanted: Callable[[str], bool] = lambda _: True
     ) -> description.Shown:
         """Return a checkpoint's size and timings, and the tensors whose names are wanted."""
-        step = check_step_if_named(step)
+        step = check_step_or_sound(step)
         return self.converse(lambda leader: description.describe(leader, check_run_name(run), step, is_wanted))
 
-    def contents(self, run: str, step: int | None = None) -> tuple[Checkpoint, list[Tensor]]:
+    def contents(self, run: str, step: Named = None) -> tuple[Checkpoint, list[Tensor]]:
         """Return a step's record, and the name, dtype and shape of each entry. This is quicker than `describe`."""
-        run, step = check_run_name(run), check_step_if_named(step)
+        run, step = check_run_name(run), check_step_or_sound(step)
 
         async def look(leader: LeaderClient, checkpoint: Checkpoint, save: SaveId) -> tuple[Checkpoint, list[Tensor]]:
             return checkpoint, await list_tensors(leader, save)
@@ -201,10 +202,13 @@ class Admin:
             self._change(request)
 
     # `overwrite` is off for the reasons that cli/rewind.py gives.
-    def rewind(self, run: str, step: int, *, overwrite: bool = False) -> None:
-        """Make a step the latest. This fences the job, and deletes nothing."""
+    def rewind(self, run: str, step: int | Literal["sound"], *, overwrite: bool = False) -> int:
+        """Make a step the latest, and return it. This fences the job, and deletes nothing."""
         check_flags(overwrite=overwrite)
-        self._change(Rewind(check_run_name(run), check_step(step), overwrite, id=clock.new_id()))
+        is_sound = check_step_or_sound(step) == "sound"
+        number = self.find(run, "sound").step if is_sound else check_step(step)
+        self._change(Rewind(check_run_name(run), number, overwrite, is_sound, id=clock.new_id()))
+        return number
 
     def flush(self, run: str) -> Flushed:
         """Commit the run's newest snapshot or save, and return when that is done."""

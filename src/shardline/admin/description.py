@@ -6,11 +6,11 @@ import msgspec
 
 from shardline.admin.report.contents import ContentsEntry, list_entries
 from shardline.admin.report.stragglers import headline, slowest_hosts
-from shardline.format.records import Checkpoint, Parent, SaveId
+from shardline.format.records import Checkpoint, NaNs, Parent, SaveId
 from shardline.format.timeline import HostLane, Timeline, unpack_timeline
 from shardline.protocol.query_api import Describe, Described
 from shardline.rpc.client import LeaderClient
-from shardline.rpc.manifests import look_at
+from shardline.rpc.manifests import Named, look_at
 from shardline.state.tree import is_hidden
 
 _SLOWEST = 3
@@ -39,9 +39,12 @@ class Shown(msgspec.Struct, omit_defaults=True):
     """The part of `bytes` that is in none of the program's entries: the tree, and an import's side files."""
     parent: Parent | None = None
     """What the run has started from."""
+    sound: bool = True
+    nans: NaNs | None = None
+    """What keeps it from being sound."""
 
 
-async def describe(leader: LeaderClient, run: str, step: int | None, is_wanted: Callable[[str], bool]) -> Shown:
+async def describe(leader: LeaderClient, run: str, step: Named, is_wanted: Callable[[str], bool]) -> Shown:
     async def look(checkpoint: Checkpoint, save: SaveId) -> Shown:
         described = await leader.call(Describe(save), Described)
         entries = await list_entries(leader, save, lambda name: is_wanted(name) or is_hidden(name))
@@ -49,7 +52,9 @@ async def describe(leader: LeaderClient, run: str, step: int | None, is_wanted: 
         entries = [each for each in entries if not is_hidden(each.name)]
         timings = _timings(unpack_timeline(described.timeline)) if described.timeline else None
         size, ranks = checkpoint.size, checkpoint.world_size
-        return Shown(run, checkpoint.step, size, ranks, described.codes, timings, entries, own, described.parent)
+        shown = Shown(run, checkpoint.step, size, ranks, described.codes, timings, entries, own, described.parent)
+        shown.sound, shown.nans = not checkpoint.nans, checkpoint.nans
+        return shown
 
     return await look_at(leader, run, step, look)
 

@@ -26,6 +26,9 @@ def import_(
     exclude: Annotated[
         list[str] | None, typer.Option(metavar="GLOB", help="Leave out matching names and side files. Repeatable.")
     ] = None,
+    may_be_nan: Annotated[
+        list[str] | None, typer.Option(metavar="GLOB", help="Tensors whose NaNs mean nothing. Repeatable.")
+    ] = None,
     ranks: Annotated[
         int | None, typer.Option(min=1, help="How many ranks wrote it, for the files of DCP's Hugging Face writer.")
     ] = None,
@@ -40,7 +43,7 @@ def import_(
 ) -> None:
     """Commit a DCP folder or safetensors as a step of a run. This fences a job that is still saving to that run."""
     entries = _read(opened := Source(source, exclude or [], prefix), trust_pickle, ranks)
-    importer = Importer(opened.completed(entries))
+    importer = Importer(opened.completed(entries), may_be_nan or ())
     number = opened.step if step is None else step
     with progress_bar("Importing", importer.size) as bar:
         Admin(store, timeout=timeout).converse(

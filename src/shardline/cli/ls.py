@@ -29,13 +29,18 @@ def ls(
         reasons = "keep_last" if each.reasons is None else ", ".join(each.reasons) or "until the next commit"
         when = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(each.committed_at)) if each.committed_at else "-"
         numbers = str(each.step), when, decimal(each.bytes), str(each.world_size)
-        table.add_row(each.run, *numbers, *tolerates, reasons, "rescued" * each.rescued)
+        marks = ", ".join(["NaN"] * (not each.sound) + ["rescued"] * each.rescued)
+        table.add_row(each.run, *numbers, *tolerates, reasons, marks)
     if run is None:  # scripts rely on the keys of this listing
         found = [msgspec.structs.replace(each, committed_at=0) for each in found]
     total = f"{decimal(sum(each.bytes for each in found))} in all{', without parity' * has_nodes}."
     parents = [(each.run, each.parent.run, each.parent.step) for each in found if each.parent]
     parents += [(branch, each.run, each.step) for each in found for branch in each.branches]
     notes = [f"{branch} starts from step {step} of {parent}." for branch, parent, step in sorted(set(parents))]
+    for latest in (each for each in {each.run: each for each in found}.values() if each.nans):
+        way = f"`shardline rewind {latest.run} sound` goes back to its newest sound step."
+        has_sound = any(each.sound for each in found if each.run == latest.run)
+        notes.append(f"The latest step of {latest.run} has {latest.nans}. {way if has_sound else 'None is sound.'}")
     if found:
         say(json, found, table, *notes, total)
     else:

@@ -23,6 +23,13 @@ Match = Annotated[list[str] | None, typer.Option(help="Only names like this, suc
 Step = Annotated[int | None, typer.Option(help="By default, the latest.", **STEP_BOUNDS)]
 
 
+def parse_step_or_sound(text: str) -> Any:
+    """Typer takes no union for a parameter's type."""
+    if text == "sound" or (re.fullmatch(r"[-+]?\d+", text) and STEP_BOUNDS["min"] <= int(text) <= STEP_BOUNDS["max"]):
+        return text if text == "sound" else int(text)
+    raise typer.BadParameter(f"A step is an integer of 64 bits or the word sound, not {text!r}.")
+
+
 def matches(name: str, globs: list[str] | None) -> bool:
     return not globs or any(fnmatchcase(name, glob) for glob in globs)
 

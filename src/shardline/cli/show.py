@@ -1,5 +1,7 @@
 """`shardline show`"""
 
+from typing import Annotated, Any
+
 import typer
 from rich.filesize import decimal
 from rich.table import Table
@@ -8,9 +10,10 @@ from shardline.admin.client import Admin
 from shardline.admin.description import Shown
 from shardline.admin.report.contents import ContentsEntry
 from shardline.admin.report.stragglers import name_host, ready_at, transfer_seconds
-from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matches
+from shardline.cli.options import Json, Match, Run, Store, Timeout, matches, parse_step_or_sound
 from shardline.cli.output import say
 from shardline.errors import NotFoundError
+from shardline.format.figures import Figures
 from shardline.format.timeline import name_seconds
 from shardline.state.names import is_outline
 
@@ -18,12 +21,15 @@ from shardline.state.names import is_outline
 def show(
     run: Run,
     store: Store,
-    step: Step = None,
+    step: Annotated[
+        Any,
+        typer.Option(parser=parse_step_or_sound, metavar="STEP", help="A number, or sound. By default, the latest."),
+    ] = None,
     match: Match = None,
     json: Json = False,
     timeout: Timeout = 10,
 ) -> None:
-    """Describe a checkpoint: its size, how its save went, and how each tensor is cut into chunks."""
+    """Describe a checkpoint: its size, how its save went, and each tensor's chunks, NaNs and norm."""
     shown = Admin(store, timeout=timeout).describe(
         run, step, lambda name: matches(name, match) and not is_outline(name)
     )
@@ -37,6 +43,8 @@ def show(
 def _summary(shown: Shown) -> Table:
     table = Table.grid(padding=(0, 2))
     table.add_row("checkpoint", f"step {shown.step} of run {shown.run}")
+    if shown.nans:
+        table.add_row("not sound", str(shown.nans))
     if shown.parent:
         table.add_row("parent", f"step {shown.parent.step} of run {shown.parent.run}")
     table.add_row("size", decimal(shown.bytes))
@@ -55,7 +63,16 @@ def _summary(shown: Shown) -> Table:
 
 def _tensor_lines(entries: list[ContentsEntry]) -> list[str]:
     """Format the table by hand, since Rich would shorten the names, and is slow for 100,000 of them."""
-    rows = [("tensor", "dtype", "shape", "size", "chunks")]
+    rows: list[tuple[str, ...]] = [("tensor", "dtype", "shape", "size", "chunks")]
     rows += [(each.name, each.dtype, str(each.shape), decimal(each.bytes), each.describe_cut()) for each in entries]
+    if any(each.figures for each in entries):
+        cells = [("NaNs", "infinities", "largest", "norm"), *(_cells_of(each.figures) for each in entries)]
+        rows = [(*row, *more) for row, more in zip(rows, cells, strict=True)]
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     return ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
+
+
+def _cells_of(figures: Figures | None) -> tuple[str, ...]:
+    if figures is None:
+        return ("",) * 4
+    return str(figures.nans), str(figures.infinities), f"{figures.largest:.6g}", f"{figures.norm:.6g}"

@@ -26,6 +26,8 @@ _TENSORS_PER_PAGE = 512
 _CHUNKS_PER_PAGE = 2048
 SEGMENT_PAGES, SECTIONS_PER_PAGE = 1 << 32, 1 << 14
 """Pages from the first number on are not stored. The leader makes each from the segments of that many sections."""
+FIGURES_PAGE = SEGMENT_PAGES - 1
+"""Readers ask for the manifest's `figures` as this page."""
 
 
 class SavedTensors(NamedTuple):
@@ -85,6 +87,8 @@ class Manifest(msgspec.Struct, array_like=True, dict=True):
     """For each host in turn: where it may still serve its segments from memory, and how many they are."""
     timeline: bytes = b""
     """Packed, so that readers pay nothing for it. Empty if no agent timed the save."""
+    figures: bytes = b""
+    """Those of all tensors, packed (figures.py). Empty if the checkpoint is from before this field."""
 
     @cached_property
     def first_sections(self) -> Ints:
@@ -146,6 +150,12 @@ def read_tensor_pages(pages: Mapping[int, bytes]) -> SavedTensors:
         numbers.append(number * _TENSORS_PER_PAGE + np.arange(len(listed)))
         bucketings.append(bucketing)
     return SavedTensors(tensors, np.concatenate(numbers), Bucketing.concatenate(bucketings))
+
+
+def names_of(index: Index, numbers: Ints) -> list[str]:
+    """Return the names of the tensors with these rising numbers."""
+    saved = read_tensor_pages({page: index.pages[page] for page in np.unique(numbers // _TENSORS_PER_PAGE).tolist()})
+    return [saved.tensors[row].name for row in saved.numbers.searchsorted(numbers).tolist()]
 
 
 def pack_manifest(manifest: Manifest) -> bytes:

@@ -46,7 +46,7 @@ class Checkpointer(shardline.Checkpointer):
     def restore(  # type: ignore[override]
         self,
         like: Tree,
-        step: int | Literal["held"] | None = None,
+        step: int | Literal["held", "sound"] | None = None,
         *,
         rewind: bool = False,
         **options: Unpack[RestoreOptions],

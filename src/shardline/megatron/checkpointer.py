@@ -90,7 +90,7 @@ class Checkpointer(shardline.torch.Checkpointer):
     def load(
         self,
         state: Mapping[str, Any],
-        step: int | Literal["held"] | None = None,
+        step: int | Literal["held", "sound"] | None = None,
         *,
         rewind: bool = False,
         cast: bool = False,

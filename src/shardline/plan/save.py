@@ -57,6 +57,8 @@ class UploadAssignment:
     first_segment: int
     size: int
     host: int
+    tensors: Ints
+    """The numbers of those that it uploads any bytes of, rising. Its figures come in that order."""
 
 
 @dataclass(frozen=True)
@@ -92,7 +94,7 @@ def plan_save(hosts: Iterable[Layout], joins: bool = False) -> SavePlan:
     if (hashes & planned.are_joined()).any():
         raise InvalidInputError("A box that has copies cannot be joined, since they are compared one by one.")
     hashes &= (layout.boxes.replicas == 1)[rows.box]
-    addresses, assignments = _assign_addresses(sizes, hashes, planned)
+    addresses, assignments = _assign_addresses(sizes, hashes, layout.boxes.tensor, planned)
     chunks = replace(chunks, address=addresses[uploaders])
     copy_check = CopyCheck(layout, planned, originals, sizes > 0)
     return SavePlan(
@@ -276,7 +278,9 @@ def segment_starts(share_size: int) -> range:
     return range(0, share_size, -(-sections // (waves * SEGMENTS_AT_ONCE)) * SECTION_BYTES)
 
 
-def _assign_addresses(sizes: Ints, hashes: Mask, planned: PlannedRows) -> tuple[Ints, list[UploadAssignment]]:
+def _assign_addresses(
+    sizes: Ints, hashes: Mask, tensor_of_box: Ints, planned: PlannedRows
+) -> tuple[Ints, list[UploadAssignment]]:
     addresses, assignments, section, segment = [], list[UploadAssignment](), 0, 0
     edges = pairwise(planned.edges)
     for is_planned, is_joined, (start, stop) in zip(planned.is_planned, planned.is_joined, edges, strict=True):
@@ -285,7 +289,9 @@ def _assign_addresses(sizes: Ints, hashes: Mask, planned: PlannedRows) -> tuple[
         uploads[is_planned], host_hashes[is_planned] = host_sizes > 0, hashes[start:stop]
         addresses.append(section * SECTION_BYTES + starts_of(host_sizes))
         size = int(host_sizes.sum())
-        assignments.append(share := UploadAssignment(uploads, host_hashes, segment, size, len(assignments)))
+        tensors = np.sort(tensor_of_box[planned.rows.box[start:stop][host_sizes > 0]])
+        tensors = tensors[run_starts(tensors)]
+        assignments.append(share := UploadAssignment(uploads, host_hashes, segment, size, len(assignments), tensors))
         section += -(-share.size // SECTION_BYTES)
         segment += len(segment_starts(share.size))
     return np.concatenate(addresses), assignments

@@ -232,6 +232,8 @@ class Rewind(Change):
     run: str
     step: int
     overwrite: bool
+    is_sound: bool = False
+    """Whether the operator has asked for "sound", and this is that step."""
 
 
 class Flush(Message):

@@ -93,6 +93,9 @@ class Seal(msgspec.Struct):
     fingerprints: Fingerprints
     summary: HostSave
     """What the owner has told the leader of the part."""
+    runs: bytes = b""
+    """Where each tensor's items are in the part (tiers/measuring.py), so that any holder can take their figures."""
+    may_be_nan: tuple[str, ...] = ()
 
 
 class BeginMirror(Message):

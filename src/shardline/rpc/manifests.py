@@ -2,13 +2,13 @@
 
 import contextlib
 from collections.abc import Awaitable, Callable
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 import msgspec
 import numpy as np
 
 from shardline.errors import PinExpiredError, UnavailableError
-from shardline.format.manifest import SECTIONS_PER_PAGE, SEGMENT_PAGES, Root, read_tensor_pages, rows_with
+from shardline.format.manifest import FIGURES_PAGE, SECTIONS_PER_PAGE, SEGMENT_PAGES, Root, read_tensor_pages, rows_with
 from shardline.format.parsing import parse
 from shardline.format.records import Checkpoint, SaveId
 from shardline.format.segments import Segment
@@ -18,6 +18,8 @@ from shardline.protocol.restore_api import GetManifestHeader, GetPages, Manifest
 from shardline.rpc.client import LeaderClient
 
 T = TypeVar("T")
+Named = int | Literal["sound"] | None
+"""A step, the newest that has no NaN, or None for the latest."""
 
 _LOOKS_MAX = 10
 PAGES_AT_ONCE = 1024
@@ -25,12 +27,14 @@ PAGES_AT_ONCE = 1024
 _SEGMENT_PAGE = msgspec.msgpack.Decoder(dict[int, Segment])
 
 
-async def look_at(
-    leader: LeaderClient, run: str, step: int | None, look: Callable[[Checkpoint, SaveId], Awaitable[T]]
-) -> T:
+def find(run: str, step: Named) -> Find:
+    return Find(run, None, is_sound=True) if step == "sound" else Find(run, step)
+
+
+async def look_at(leader: LeaderClient, run: str, step: Named, look: Callable[[Checkpoint, SaveId], Awaitable[T]]) -> T:
     """Look at a step, by default the latest. Nothing is pinned, so start over if it is retired meanwhile."""
     for _ in range(_LOOKS_MAX):
-        checkpoint = (await leader.call(Find(run, step), Found)).checkpoint
+        checkpoint = (await leader.call(find(run, step), Found)).checkpoint
         with contextlib.suppress(PinExpiredError):
             return await look(checkpoint, SaveId(run, checkpoint.serial))
     raise UnavailableError(f"Run {run!r} retires its checkpoints faster than they can be looked at. Try again.")
@@ -45,6 +49,10 @@ async def get_pages(leader: LeaderClient, save: SaveId, numbers: list[int]) -> d
     for first in range(0, len(numbers), PAGES_AT_ONCE):
         pages += (await leader.call(GetPages(save, numbers[first : first + PAGES_AT_ONCE]), Pages)).pages
     return dict(zip(numbers, pages, strict=True))
+
+
+async def get_figures(leader: LeaderClient, save: SaveId) -> bytes:
+    return (await get_pages(leader, save, [FIGURES_PAGE]))[FIGURES_PAGE]
 
 
 async def get_listings(leader: LeaderClient, save: SaveId, root: Root, keys: Ints) -> list[bytes]:

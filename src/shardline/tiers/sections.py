@@ -19,4 +19,4 @@ async def encode_section(
     """It lets go of the source's bytes, so that slow storage keeps no memory of a part that has been moved to disk."""
     part = slice_spans(spans, section * SECTION_BYTES, SECTION_BYTES)
     data = await read(*part[0].tolist()) if read else Scattered(part, None)
-    await in_thread(encode, segment, data.spans, records, section)
+    await in_thread(encode, segment, data.spans, records, section, data.meter)

@@ -1,5 +1,6 @@
 """The library that trainers call. It describes and copies bytes, and talks only to its host's agent."""
 
+from shardline.format.figures import Figures
 from shardline.format.values import register_type
 from shardline.worker.checkpointer import Checkpointer
 from shardline.worker.devices import DeviceArray, Typed
@@ -13,6 +14,7 @@ __all__ = [
     "Commit",
     "Description",
     "DeviceArray",
+    "Figures",
     "Keyed",
     "Outcome",
     "PerRank",

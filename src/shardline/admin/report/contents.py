@@ -5,17 +5,18 @@ from collections.abc import Callable
 import msgspec
 import numpy as np
 
+from shardline.format.figures import Figures, FiguresByName
 from shardline.format.manifest import read_tensor_pages
 from shardline.format.records import SaveId
 from shardline.plan.boxes import expand
 from shardline.plan.index import key_of
 from shardline.rpc.client import LeaderClient
-from shardline.rpc.manifests import get_listings, get_manifest_header, get_pages
+from shardline.rpc.manifests import get_figures, get_listings, get_manifest_header, get_pages
 
 _BUCKETS_AT_ONCE = 256
 
 
-class ContentsEntry(msgspec.Struct):
+class ContentsEntry(msgspec.Struct, omit_defaults=True):
     name: str
     dtype: str
     shape: tuple[int, ...]
@@ -24,6 +25,8 @@ class ContentsEntry(msgspec.Struct):
     chunk_shape_min: list[int]
     chunk_shape_max: list[int]
     """The smallest and the largest size of a chunk, each taken separately for every axis."""
+    figures: Figures | None = None
+    """Only a floating-point tensor has them, and none does in a checkpoint from before 0.2.0."""
 
     def describe_cut(self) -> str:
         """For example "8 of (12-13, 1000)"."""
@@ -56,10 +59,13 @@ async def list_entries(leader: LeaderClient, save: SaveId, is_wanted: Callable[[
         np.minimum.at(smallest, chunks.tensor, chunks.hi - chunks.lo)
         np.maximum.at(largest, chunks.tensor, chunks.hi - chunks.lo)
 
+    figures = FiguresByName(tensors, await get_figures(leader, save))
+
     def entry(number: int) -> ContentsEntry:
         tensor = tensors[number]
         low, high = (each[number, : len(tensor.shape)] for each in (smallest, largest))
         extents = np.minimum(low, high).tolist(), high.tolist()
-        return ContentsEntry(tensor.name, tensor.dtype, tensor.shape, int(sizes[number]), int(counts[number]), *extents)
+        cut = int(sizes[number]), int(counts[number]), *extents
+        return ContentsEntry(tensor.name, tensor.dtype, tensor.shape, *cut, figures.get(tensor.name))
 
     return [entry(number) for number in wanted.tolist()]

@@ -19,6 +19,7 @@ from shardline.format.tables import pack_layout
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import PER_RANK, VALUE
 from shardline.plan.layout import sizes_of
+from shardline.plan.patterns import Patterns
 from shardline.plan.save import segment_starts
 from shardline.protocol.coordinator_api import HostSave, LaunchView, UploadResult
 from shardline.protocol.operator_api import CheckImport, Flushed
@@ -28,6 +29,7 @@ from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
 from shardline.runtime.tasks import in_thread, run_all
 from shardline.tiers.interface import Writer, Written
+from shardline.tiers.measuring import Measuring, Runs
 from shardline.worker.save.staging import pack_plain
 from shardline.worker.state import Box, layout_of
 
@@ -73,7 +75,8 @@ def read_range(path: Path, start: int, stop: int) -> Iterator[bytes]:
 
 
 class Importer:
-    def __init__(self, boxes: Sequence[Incoming]) -> None:
+    def __init__(self, boxes: Sequence[Incoming], may_be_nan: Iterable[str] = ()) -> None:
+        self._may_be_nan = Patterns("may_be_nan", may_be_nan).listed
         world_sizes = {each.box.global_shape[0] for each in boxes if each.box.dtype == PER_RANK}
         if len(world_sizes) > 1:
             raise InvalidInputError("The source's PerRank values are for different numbers of ranks.")
@@ -83,6 +86,7 @@ class Importer:
         layout, rows = layout_of([each.box for each in boxes], rank=0)
         self._parts = list(zip([boxes[row] for row in rows], sizes_of(layout.boxes).tolist(), strict=True))
         self._layout = pack_layout(layout)
+        self._runs = Runs.of(layout.tensors, layout.boxes.tensor, sizes_of(layout.boxes), layout.boxes.itemsize)
         self.size: int = sum(size for _, size in self._parts)
 
     async def run(
@@ -136,26 +140,31 @@ class Importer:
                 assert upload is not None
                 save_id = SaveId(run, upload.serial)
                 new_writer = partial(tier_of(leader).writer, save_id, agentless.nodes)
-                segments = await agentless.during(self._upload(new_writer, note_progress))
+                segments, figures = await agentless.during(self._upload(new_writer, note_progress))
                 # The job may have gone on until the fence, and the verb's own coordinator would not know.
                 if isinstance(leader, Router) and not overwrite:
                     await agentless.during(_require_no_later_snapshot(leader, run, step))
                 save.report = UploadResult(upload, segments, samples=bytes(8 * len(self._parts)), warm_address="")
+                save.report.figures, save.report.may_be_nan = figures, self._may_be_nan
                 await until(lambda view: view.outcomes)
             except BaseException:
                 agentless.news.refusals = [SaveOutcome(attempt, "failed", "The import was given up.")]
                 raise
 
-    async def _upload(self, new_writer: Callable[..., Writer], advance: Callable[[int], object]) -> list[Segment]:
+    async def _upload(
+        self, new_writer: Callable[..., Writer], advance: Callable[[int], object]
+    ) -> tuple[list[Segment], bytes]:
         """Cut the stream into segments as a host does. Each of a few readers takes some that follow one another."""
-        starts = segment_starts(self.size)
+        starts, measuring = segment_starts(self.size), Measuring(self._runs)
 
         async def write(numbers: list[int]) -> list[Written]:
             spans = (np.array([[starts[each], min(starts.step, self.size - starts[each])]]) for each in numbers)
-            return await new_writer(read=_Reader(self._parts, advance).read).write_all(spans, numbers[0], at_once=1)
+            read = measuring.of(_Reader(self._parts, advance).read)
+            return await new_writer(read=read).write_all(spans, numbers[0], at_once=1)
 
         shares = (each.tolist() for each in np.array_split(range(len(starts)), _READERS) if len(each))
-        return [each.segment for written in await run_all(map(write, shares), _READERS) for each in written]
+        segments = [each.segment for written in await run_all(map(write, shares), _READERS) for each in written]
+        return segments, measuring.finish()
 
 
 async def _require_no_later_snapshot(leader: LeaderClient, run: str, step: int) -> None:

@@ -19,8 +19,8 @@ from shardline.admin.transfer.importing import (
 from shardline.admin.transfer.side_files import CLAIM_NAME, LABEL_NAME, SIDE_FILES, Label, can_be_side_file
 from shardline.errors import InvalidInputError
 from shardline.limits import MIB
+from shardline.plan.patterns import Patterns
 from shardline.state.tree import Tree
-from shardline.worker.patterns import Patterns
 
 SIDE_FILE_BYTES_MAX = 256 * MIB
 """Tokenizers are far smaller. A larger file is mostly the same weights in another format."""

@@ -5,12 +5,13 @@ from collections.abc import Callable, Sequence
 from shardline.coordinator import branches
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.barrier import SaveBarrier
+from shardline.coordinator.launch.figures import join_figures
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLeader
 from shardline.errors import DataLossError, InternalError, NotSavedError
 from shardline.format.manifest import Manifest, head_size
 from shardline.format.records import Checkpoint, Launch, Run, SaveId
 from shardline.format.timeline import pack_timeline
-from shardline.limits import SECTION_BYTES
+from shardline.limits import KIB, SECTION_BYTES
 from shardline.protocol.coordinator_api import Fingerprints, Tally, UploadResult
 from shardline.runtime import clock
 from shardline.runtime.tasks import maybe_in_thread
@@ -33,13 +34,15 @@ async def commit(
     plan, stored_as = save.plan, SaveId(run, save.upload.serial)
     _require_assigned(plan, reports)
     warnings = await compare_copies(plan, [each.found for each in reports], save.barrier.has_latecomers)
+    figures, nans = await maybe_in_thread(KIB * (plan.tensor_count + len(reports)), join_figures, plan, reports)
     await branches.release_ended(context.records, run)
 
     # The hosts' data is durable, so the manifest may now point to it.
     segments = [segment for report in reports for segment in report.segments]
     keepers = [(report.warm_address, len(report.segments)) for report in reports]
     timeline = _learn_from_timeline(context, save.barrier)
-    manifest = await context.manifest_store.store(stored_as, Manifest(segments, plan.page_index, keepers, timeline))
+    contents = Manifest(segments, plan.page_index, keepers, timeline, figures)
+    manifest = await context.manifest_store.store(stored_as, contents)
     await context.keeper.confirm(stored_as, [*segments, *manifest], is_rushed)
 
     checkpoint = Checkpoint(
@@ -54,6 +57,7 @@ async def commit(
         clock_jump=context.clock_jump(run),
         restores=save.attempt.restores,
         generation=save.attempt.generation,
+        nans=nans,
     )
     # The commit point is in `update`, which returns once the change is durable.
     save.move(StateOnLeader.RECORDING)

@@ -134,4 +134,5 @@ def make_plan(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
     plan = plan or plan_save(unpack_host_layouts(layouts.values()))
     assignments = dict(zip(layouts, plan.assignments, strict=True))
     size = sum(each.size for each in plan.assignments)
-    return CachedPlan(digest, assignments, plan.copy_check, build_index(plan.tensors, plan.chunks), size)
+    index = build_index(plan.tensors, plan.chunks)
+    return CachedPlan(digest, assignments, plan.copy_check, index, size, len(plan.tensors))

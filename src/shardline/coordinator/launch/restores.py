@@ -66,7 +66,8 @@ class Restores:
             rewinds, want = number in host_status.rewinds, host_status.wants.get(number, "commit")
             if cursor := host_status.cursors.get(number):
                 self._asked.setdefault(number, _Asked(None, False, "commit", cursor))
-            self._asked.setdefault(number, _Asked(step, rewinds, "commit" if rewinds or step is not None else want))
+            is_of_a_commit = want != "sound" and (rewinds or step is not None)
+            self._asked.setdefault(number, _Asked(step, rewinds, "commit" if is_of_a_commit else want))
 
     async def advance(self) -> None:
         """Without a majority, no pin begins. Afterwards the hosts ask anew, so a rewind that gave up never happens."""
@@ -109,9 +110,10 @@ class Restores:
         is_known = launch is None or (number < launch.restores and number not in launch.unasked)
         is_late = launch is not None and number < launch.restores and asked.want != "held"
         is_next = asked.cursor is not None and asked.cursor.commit is not None
-        if is_known or is_late or is_next or asked.rewinds or (first and not first.awaits_rescue):
+        is_sound = asked.want == "sound"  # a dead job's snapshot may be that step, so even a rewind waits for it
+        if is_known or is_late or is_next or (asked.rewinds and not is_sound) or (first and not first.awaits_rescue):
             found: Offer | Otherwise = Otherwise.COMMIT
-        elif (found := await self._look(number, asked.want, asked.step)) is Otherwise.WAIT:
+        elif (found := await self._look(number, "commit" if is_sound else asked.want, asked.step)) is Otherwise.WAIT:
             return False
         token, overwrite = self._ledger.launch.token, self._membership.may_overwrite()
 

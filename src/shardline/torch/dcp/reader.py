@@ -78,11 +78,11 @@ class _PlannedLoad(Checkpointer):
 class StorageReader(dcp.StorageReader):
     """Pass this as the `storage_reader` of `dcp.load`. It loads `step`, or else the latest, and then sets `step`.
 
-    With `step="held"` it loads the snapshot in the hosts' memory, as `Checkpointer.restore` does.
+    `step` may also be "held" or "sound", as for `Checkpointer.restore`.
     """
 
     def __init__(
-        self, store: StoreAddress, run: str, step: int | Literal["held"] | None = None, **options: Any
+        self, store: StoreAddress, run: str, step: int | Literal["held", "sound"] | None = None, **options: Any
     ) -> None:
         check_release_for_dcp()
         if options.get("start_from") is not None:
@@ -199,10 +199,10 @@ class StorageReader(dcp.StorageReader):
             try:
                 if self._asked_step == "held" and (held := admin.held_contents(self._run)):
                     return held
-                step = None if self._asked_step == "held" else self._asked_step
+                step = None if isinstance(self._asked_step, str) else self._asked_step
                 # A job that has just failed may have left a newer step in its hosts' memory, which `read_data` gets.
                 admin.await_rescue(self._run, step, seconds)
-                return admin.contents(self._run, step)
+                return admin.contents(self._run, "sound" if self._asked_step == "sound" else step)
             except UnavailableError:
                 if (seconds := deadline - time.monotonic()) <= 0:
                     raise

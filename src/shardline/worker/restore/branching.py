@@ -52,7 +52,9 @@ class Start:
         if not self._means_the_parent(step, own) and (description := self._describe_own(step)):
             return description
         with self._reading_the_parent() as theirs:
-            return theirs.describe(self._parent.step, lambda: None)
+            description = theirs.describe(self._parent.step, lambda: None)
+        self._require_as_asked(step, description)
+        return description
 
     @contextlib.contextmanager
     def pin(
@@ -66,7 +68,12 @@ class Start:
             if not (pinned or own.cursor):
                 theirs = stack.enter_context(self._reading_the_parent())
                 pinned = stack.enter_context(theirs.pin(self._parent.step, False, False, lambda: None, expect))
+                self._require_as_asked(step, pinned)
             yield pinned
+
+    def _require_as_asked(self, step: Asked, parents: Description | Pinned | None) -> None:
+        if step == "sound" and parents and not parents.is_sound:
+            raise NotFoundError(f"Run {self._run!r} has no sound step. It starts from {self._parent}, which has NaNs.")
 
     def _means_the_parent(self, step: Asked, own: Chooser) -> bool:
         """A branch that names the step it starts from means its parent's, while it has no checkpoint of its own."""

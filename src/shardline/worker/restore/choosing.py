@@ -21,14 +21,15 @@ from shardline.worker.copy_thread import Latch
 from shardline.worker.link.agent_client import AgentClient
 from shardline.worker.restore.pinned import Description, FallBackError, Pinned
 from shardline.worker.restore.tries import settle_other_saves
+from shardline.worker.soundness import report_choice, warn_of_restored
 
 T = TypeVar("T")
 
 log = logging.getLogger("shardline")
 
 
-Asked = int | Literal["held"] | None
-"""A step, or the newest held snapshot, or None for the latest commit."""
+Asked = int | Literal["held", "sound"] | None
+"""A step, the newest held snapshot, the newest commit with no NaN, or None for the latest commit."""
 
 
 class _Described(NamedTuple):
@@ -38,6 +39,8 @@ class _Described(NamedTuple):
     release: Callable[[], None] = lambda: None
     """Closes that other launch, whose pin keeps the step until then."""
     is_held: bool = False
+    is_sound: bool = False
+    """Whether that was asked for."""
 
 
 class Chooser:
@@ -55,7 +58,9 @@ class Chooser:
         except BaseException:
             self._link.locked(self._link.protocol.end_description)
             raise
-        self._described = _Described(pinned.step if pinned else None, pin, is_held=pin.held is not None)
+        self._described = _Described(
+            pinned.step if pinned else None, pin, is_held=pin.held is not None, is_sound=step == "sound"
+        )
         return description
 
     def peek(self, step: Asked, read: Callable[[Pinned], T], check: Callable[[], None]) -> T | None:
@@ -131,7 +136,9 @@ class Chooser:
 
     def is_described(self, step: Asked) -> bool:
         """Whether a restore of this step reads what the last `describe` has found."""
-        return self._described is not None and step in (None, "held", self._described.step)
+        if (described := self._described) is None:
+            return False
+        return step in (None, "held", described.step) or (step == "sound" and described.is_sound)
 
     @property
     def has_described_nothing(self) -> bool:
@@ -146,20 +153,22 @@ class Chooser:
         With `is_early`, the caller can fall back, and so may be given a snapshot whose rescue is still running.
         """
         pin, restored, described, promised = None, None, self._described, None
+        is_sound = False
         if described and self.is_described(step) and not (rewind and step == "held"):
-            step, pin = described.step, None if rewind else described.pin
+            step, pin, is_sound = described.step, None if rewind else described.pin, rewind and described.is_sound
             if described.is_held and not (pin or rewind):
                 step, promised = "held", described.step
         if pin or (described and not described.pin):
             self._described = None
         self.forget_description()
         try:
-            pinned = self._pinned(pin := pin or self._resolve(step, rewind, is_early, check), expect)
+            pinned = self._pinned(pin := pin or self._resolve(step, rewind, is_early, check, is_sound), expect)
             if promised is not None and not (pinned and pinned.step == promised):
                 raise FallBackError(promised, pin)
             yield pinned
             if pinned:
                 pinned.settle()
+                warn_of_restored(pinned.pin)
             settle_other_saves(self._link, self._timeout)  # another thread may have saved meanwhile
             restored = pinned.pin if pinned else None if self.cursor else pin
         finally:
@@ -167,14 +176,16 @@ class Chooser:
             if described:
                 described.release()
 
-    def _resolve(self, step: Asked, rewind: bool, can_fall_back: bool, check: Callable[[], None]) -> Pin:
+    def _resolve(
+        self, step: Asked, rewind: bool, can_fall_back: bool, check: Callable[[], None], is_sound: bool = False
+    ) -> Pin:
         """`check` runs once the restore has begun, since a call that raises must count on every rank alike."""
         number = self._link.protocol.begin_restore()
         check()
         settle_other_saves(self._link, self._timeout)
         named = None if step is None or isinstance(step, str) else int(step)
         is_early = can_fall_back and step is None and not (rewind or self._link.protocol.member.read_only)
-        want: Want = "held" if isinstance(step, str) else "early" if is_early else "commit"
+        want: Want = step if isinstance(step, str) else "sound" if is_sound else "early" if is_early else "commit"
         resolve = partial(api.Resolve, number=number, step=named, rewind=bool(rewind), want=want, cursor=self.cursor)
         pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
         self._link.protocol.member.note_pin(pin)
@@ -189,6 +200,7 @@ class Chooser:
                 f"Run {self._run!r} has no committed step {step}. Omit `step` to restore the latest, "
                 "or call `steps()` to see what is kept."
             )
+        report_choice(self._run, pin)
         return pin
 
     def _pinned(self, pin: Pin, expect: Callable[[Layout], None]) -> Pinned | None:

@@ -8,10 +8,10 @@ import numpy as np
 
 from shardline.errors import InvalidInputError, NotFoundError
 from shardline.plan.boxes import Tensor
+from shardline.plan.patterns import Patterns
 from shardline.plan.restore.mismatches import refuse_mismatches, why_unfit
 from shardline.state.names import beginnings, renamed
 from shardline.worker.devices import DeviceArray
-from shardline.worker.patterns import Patterns
 from shardline.worker.state import Array, Box, FlatState
 
 Rename = Mapping[str, str] | Callable[[str], str]

@@ -5,7 +5,7 @@ import copy
 import logging
 from bisect import bisect_left
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property, partial
 from operator import attrgetter
 from typing import Any, NamedTuple, Unpack
@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, Unpack
 import numpy as np
 
 from shardline.errors import NotFoundError, RefusedError, UnavailableError
+from shardline.format.figures import Figures, FiguresByName
 from shardline.format.records import Pin
 from shardline.format.tables import pack_layout
 from shardline.plan.boxes import VALUE, Tensor
@@ -58,6 +59,10 @@ class Description:
     tensors: Mapping[str, SavedTensor]
     values: frozenset[str]
     """The names of the plain values."""
+    is_sound: bool = field(default=True, compare=False)
+    """False if its commit has found a NaN in a tensor that `may_be_nan` did not name."""
+    figures: Mapping[str, Figures] = field(default_factory=dict, compare=False, repr=False)
+    """Of each floating-point tensor. There are none for a snapshot that is only held, or a step from before 0.2.0."""
 
 
 class Contents(Listing):
@@ -93,6 +98,10 @@ class Pinned:
         """In seconds since 1970, or 0 for a snapshot that is not known to be committed."""
         return self.pin.checkpoint.committed_at if self.pin.checkpoint else 0
 
+    @property
+    def is_sound(self) -> bool:
+        return not (self.pin.checkpoint and self.pin.checkpoint.nans)
+
     @cached_property
     def tensors(self) -> Mapping[str, SavedTensor]:
         arrays = (each for each in self._saved if each.is_array and not is_outline(each.name))
@@ -104,7 +113,12 @@ class Pinned:
 
     def describe(self) -> Description:
         values = frozenset(name for name in self.values if not is_outline(name))
-        return Description(self.step, self.world_size, self.tensors, values)
+        tensors, packed = self.tensors, b""
+        if self.pin.checkpoint:
+            ask = partial(api.AskFigures, serial=self.pin.checkpoint.serial)
+            packed = self._link.ask_for(ask, api.PackedFigures, self._timeout).figures
+        figures = FiguresByName(self.listed, packed)
+        return Description(self.step, self.world_size, tensors, values, self.is_sound, figures)
 
     def contents(self, **options: Unpack[RestoreOptions]) -> Contents:
         if options.get("rename") is not None:

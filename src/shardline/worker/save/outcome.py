@@ -8,6 +8,7 @@ from shardline.format.records import SaveOutcome, Status
 from shardline.runtime.quiet import QUIET_SECONDS, Quiet
 from shardline.worker.copy_thread import Latch
 from shardline.worker.logs import log
+from shardline.worker.soundness import FirstNaN
 
 _PAST = {"skipped": "was skipped", "failed": "failed"}
 
@@ -128,7 +129,7 @@ class TroubleLog:
     """
 
     def __init__(self) -> None:
-        self._quiet = Quiet()
+        self._quiet, self._first_nan = Quiet(), FirstNaN()
 
     def write(self, outcome: SaveOutcome, kind: str = "") -> None:
         step = outcome.attempt.step
@@ -141,3 +142,4 @@ class TroubleLog:
             log.warning("The %s of step %d %s: %s", kind or "save", step, _PAST[outcome.status], outcome.reason)
         for warning in outcome.warnings:
             log.warning("In the save of step %d, %s", step, warning)
+        self._first_nan.hear(outcome)

@@ -19,6 +19,10 @@ class Patterns:
         self._names = set(listed)
         self._globs = [re.compile(fnmatch.translate(each)) for each in self._names]
 
+    @property
+    def listed(self) -> tuple[str, ...]:
+        return tuple(sorted(self._names))
+
     def __bool__(self) -> bool:
         return bool(self._names)
 
