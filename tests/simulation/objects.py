@@ -8,6 +8,7 @@ from random import Random
 
 from shardline.errors import UnavailableError
 from shardline.objects.interface import Listing
+from shardline.objects.mounts import Mount
 
 
 @dataclass
@@ -68,12 +69,15 @@ class FakeBucket:
 class FakeObjects:
     def __init__(self, bucket: FakeBucket):
         self.address, self._bucket = bucket.address, bucket
-        self.is_cut_off = False
+        self.is_cut_off, self.mounted = False, Mount()
         self.write_error: Exception | None = None
         """While it is set, all writes and deletions raise it, as they would with a key that may only read."""
 
     async def make(self):
         pass
+
+    async def mount(self):
+        return self.mounted
 
     async def create(self, name, data):
         def effect():

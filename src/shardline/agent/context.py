@@ -46,7 +46,7 @@ class HostContext:
         self.warm_cache = WarmCache()
         self.room = Room(folders or Folders(), self.warm_cache)
         self.client = Client(token)
-        self.tier = open_tier(self.client, objects)
+        self.objects, self.tier = objects, open_tier(self.client, objects)
         self.traffic = AgentTraffic()
         self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
         """Whether another launch has snapshots on this host, whose memory may soon be free."""
@@ -61,7 +61,7 @@ class AgentContext:
         self.host, self.clock_offset = shared.host, shared.clock_offset
         self.warm_cache, self.room, self.traffic = shared.warm_cache, shared.room, shared.traffic
         self.tier, self.reader, self.link = shared.tier, shared.tier.reader, shared.link
-        self.leader, self.client = leader, leader.client
+        self.leader, self.client, self.objects = leader, leader.client, shared.objects
         self.peer_server = PeerServer(shared.peer_address, leader, self.reader, self.warm_cache, self.traffic)
         self._background = TaskScope()
 

@@ -25,6 +25,7 @@ from shardline.format.records import Run, check_run_name
 from shardline.format.run_log import Entry, id_in, pack_entry, unpack_entry
 from shardline.objects import layout
 from shardline.objects.interface import Objects
+from shardline.objects.mounts import Mount
 from shardline.objects.opening import require_store
 from shardline.runtime import clock
 from shardline.runtime.tasks import cancel_all, run_all
@@ -55,6 +56,8 @@ class RunLog:
         self.run = check_run_name(run)
         self.attempt: Attempt = lambda step: step()
         """Carries out each step that asks the storage. Any of them may be repeated, however it has failed."""
+        self.mount = Mount()
+        """As of the last `append`."""
         self._folder = layout.records(run)
         self._known = Entry(Run(run))
         self._offered: tuple[int, ...] = ()
@@ -73,8 +76,13 @@ class RunLog:
         """
         if not after.origin:
             return False, await self._begin()
+        self.mount = await self.attempt(self.objects.mount)
+        if self.mount.cache and after.cache not in ("", self.mount.cache) and not self._may_move(after, draft):
+            why = self.mount.why_only_one_host(self.objects.address)
+            raise StorageError(f"Run {self.run!r} is open on another host. {why}", is_of_the_mount=True)
         self._offered = ids = (*after.ids, clock.new_id())[-_ANCESTORS_NAMED:]
-        entry, newest = msgspec.structs.replace(draft, number=after.number + 1, ids=ids, format=RECORD_FORMAT), after
+        stamped = msgspec.structs.replace(draft, cache=self.mount.cache, format=RECORD_FORMAT)
+        entry, newest = msgspec.structs.replace(stamped, number=after.number + 1, ids=ids), after
         for _ in range(_LOOKS_MAX):  # an orphan may have had the number for a moment
             newest = await self._offer(after, entry)
             self.require_sequel(after, newest)
@@ -109,6 +117,21 @@ class RunLog:
     async def compact(self) -> None:
         if len(self._listed) >= 2 * _RECORDS_KEPT:
             await self._delete_all_but(_RECORDS_KEPT)
+
+    def _may_move(self, after: Entry, draft: Entry) -> bool:
+        """Where two mounts can both create a record, a run moves to ours only if nobody seems to be writing it.
+
+        A restart takes the lead only from one that has fallen silent. A command yields only to a job, or the pin of a
+        dead reader would shut it out for ever. A reader can do without writing, and yields to all.
+        """
+        if draft.term > after.term:
+            return True
+        tokens = {each.token for each in after.run.launches}
+        is_reader = any(each.read_only and each.token not in tokens for each in draft.run.launches)
+        rivals = [each for each in after.run.launches if not each.has_ended]
+        if not (is_reader or self._offered):
+            rivals = [each for each in rivals if not (each.read_only or each.token in after.guests)]
+        return not rivals
 
     async def _delete_all_but(self, count: int) -> None:
         """An earlier listing will not do, since its oldest records may be a backup's newest."""
@@ -156,7 +179,7 @@ class RunLog:
             return at_hand
         flaw = ""
         for _ in range(_LOOKS_MAX):
-            entry, flaw = await (self._read_last(origin, numbers[-1]) if numbers else self._blank(origin))
+            entry, flaw = await (self._read_last(origin, numbers) if numbers else self._blank(origin))
             if numbers or flaw:
                 # During a pause since the listing, that record may have been deleted, and a stray have taken its name.
                 origin, numbers = await self._list()
@@ -171,10 +194,12 @@ class RunLog:
             raise DataLossError(flaw)
         raise UnavailableError(f"The records of run {self.run!r} change faster than they can be read.")
 
-    async def _read_last(self, origin: int, number: int) -> tuple[Entry | None, str]:
+    async def _read_last(self, origin: int, numbers: list[int]) -> tuple[Entry | None, str]:
         """Also say why it does not count. Passing over it would undo commits if only the one before it is lost."""
-        before = self._name(origin, number - 1)
+        before = self._name(origin, (number := numbers[-1]) - 1)
         entry, data = await _both(lambda: self._read(origin, number), lambda: self.objects.get(before))
+        if data is None and number - 1 in numbers:  # A FUSE mount can list a name before it can open it.
+            return None, ""
         if not entry or number == 1 or _is_ancestor(data, entry, number - 1):
             return entry, ""
         return entry, (

@@ -1,7 +1,7 @@
 """What all launches under one leader share."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Set
+from collections.abc import Collection, Mapping, Set
 from dataclasses import dataclass, field
 
 from shardline.coordinator.launch.patience import Silence
@@ -60,6 +60,10 @@ class LeaderContext:
     def may_begin_again(self, last_serial: int) -> bool:
         """Whether a reader of one rank that the record lacks can go on, having last read that checkpoint."""
         return False
+
+    def why_not_from(self, hosts: Collection[str]) -> str:
+        """Say so if the store cannot be written by a job whose ranks are on these hosts."""
+        return ""
 
     def asker(self) -> Asker | None:
         """What lets an agent tell this leader from that of a copy of the store."""

@@ -6,6 +6,7 @@ from typing import TypeVar
 from shardline.errors import AuthenticationError
 from shardline.objects import layout
 from shardline.objects.interface import Fill, Listing, Objects
+from shardline.objects.mounts import Mount
 
 T = TypeVar("T")
 
@@ -22,6 +23,9 @@ class Borrowing:
 
     async def make(self) -> None:
         await self._own.make()
+
+    async def mount(self) -> Mount:
+        return await self._own.mount()
 
     async def create(self, name: str, data: bytes) -> bool:
         return await self._ask(name, lambda objects: objects.create(name, data))

@@ -27,6 +27,7 @@ from shardline.limits import KIB
 from shardline.native.direct_io import neighbours
 from shardline.objects import multipart
 from shardline.objects.interface import PIECE_BYTES_MAX, Fill, Listing
+from shardline.objects.mounts import Mount
 from shardline.runtime.tasks import run_all
 from shardline.runtime.threads import ThreadPool
 
@@ -91,6 +92,9 @@ class Bucket:
 
     async def make(self) -> None:
         """A prefix needs no making."""
+
+    async def mount(self) -> Mount:
+        return Mount()
 
     async def create(self, name: str, data: bytes) -> bool:
         with self._asking("write to"), contextlib.suppress(exceptions.AlreadyExistsError):

@@ -11,10 +11,12 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from pathlib import Path
 from typing import TypeVar
 
+from shardline import linux
 from shardline.errors import AuthenticationError, ShardlineError, StorageError, UnavailableError
 from shardline.native import direct_io
 from shardline.objects import layout
 from shardline.objects.interface import PIECE_BYTES_MAX, Fill, Listing
+from shardline.objects.mounts import Mount, mount_of
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers
 from shardline.runtime.files import make_durable_directory, sync_directory
@@ -51,6 +53,9 @@ class Folder:
     async def make(self) -> None:
         await self._do("make", self._make)
 
+    async def mount(self) -> Mount:
+        return await self._do("read", mount_of, self.address)
+
     async def create(self, name: str, data: bytes) -> bool:
         return await self._do("write to", self._create, name, data)
 
@@ -72,7 +77,15 @@ class Folder:
         return data
 
     async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
-        parts = await self._do("read", self._look, name, lambda path: direct_io.read_ranges(path, ranges, buffer))
+        def read(path: Path) -> list[memoryview]:
+            return direct_io.read_ranges(path, ranges, buffer)
+
+        def look() -> list[memoryview] | None:
+            with contextlib.suppress(FileNotFoundError):  # A large object never changes, so only a miss can be stale.
+                return read(self._root / name)
+            return self._look(name, read)
+
+        parts = await self._do("read", look)
         return parts if parts and sum(map(len, parts)) == sum(size for _, size in ranges) else None
 
     async def list(self, folder: str = "") -> Listing:
@@ -139,21 +152,16 @@ class Folder:
         try:
             self._open(file, name)
             file.append(memoryview(data))
-            return file.finish() or path.read_bytes() == data
+            return file.finish() or _afresh(self._root, path).read_bytes() == data
         finally:
             file.discard()
 
     def _look(self, name: str, action: Callable[[Path], T]) -> T | None:
-        """NFS remembers that a name was absent until it sees the folder change. Opening a folder makes it look."""
-        path = self._root / name
+        """All work begins with the marker, so the look for that also finds a store that was made or replaced."""
         with contextlib.suppress(FileNotFoundError):
-            return action(path)
-        _look_afresh(self._root)
+            return action(_afresh(Path("/") if name == layout.MARKER else self._root, self._root / name))
+        linux.stat_afresh(self._root)
         self._require_mounted(name)
-        with contextlib.suppress(FileNotFoundError):
-            for folder in _folders_down_to(self._root, path):
-                _look_afresh(folder)
-            return action(path)
         return None
 
     def _delete(self, names: Collection[str]) -> None:
@@ -210,8 +218,11 @@ def _folders_down_to(root: Path, path: Path) -> Iterator[Path]:
     return (root / each for each in reversed(path.relative_to(root).parents[:-1]))
 
 
-def _look_afresh(folder: Path) -> None:
-    os.close(os.open(folder, os.O_RDONLY | os.O_DIRECTORY))
+def _afresh(top: Path, path: Path) -> Path:
+    """NFS trusts what it has cached of a folder's names until it sees the folder change, which can take minutes."""
+    for each in dict.fromkeys([top, *_folders_down_to(top, path), path]):
+        linux.stat_afresh(each)
+    return path
 
 
 def _is_temporary(entry: str) -> bool:

@@ -11,6 +11,7 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import NamedTuple, Protocol
 
 from shardline.limits import MIB
+from shardline.objects.mounts import Mount
 
 PIECE_BYTES_MAX = 33 * MIB
 Fill = Callable[[int, memoryview], Awaitable[None]]
@@ -31,6 +32,9 @@ class Objects(Protocol):
 
     async def make(self) -> None:
         """Make the store's own folder if it is missing. No other call does, and a bucket is never made."""
+
+    async def mount(self) -> Mount:
+        """How this process reaches the store. If that has a `cache`, `create` excludes only the rivals who share it."""
 
     async def create(self, name: str, data: bytes) -> bool:
         """Make a small object durable unless it exists, and say whether the object holds `data`.

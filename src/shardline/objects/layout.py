@@ -7,6 +7,10 @@ def probe(token: str) -> str:
     return f"{MARKER}-probe-{token}"
 
 
+def voucher(kind_of_mount: str) -> str:
+    return f"{MARKER}-trusts-{kind_of_mount}"
+
+
 def records(run: str) -> str:
     return f"{run}/records"
 

@@ -8,6 +8,7 @@ from typing import TypeVar
 
 from shardline.errors import UnavailableError
 from shardline.objects.interface import Fill, Listing, Objects
+from shardline.objects.mounts import Mount
 from shardline.runtime import clock
 
 T = TypeVar("T")
@@ -30,6 +31,9 @@ class Patient:
 
     async def make(self) -> None:
         await self.repeat(self._objects.make)
+
+    async def mount(self) -> Mount:
+        return await self.repeat(self._objects.mount)
 
     async def create(self, name: str, data: bytes) -> bool:
         return await self.repeat(lambda: self._objects.create(name, data))

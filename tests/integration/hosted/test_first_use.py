@@ -13,7 +13,8 @@ import pytest
 from harness import PATIENCE, tensor_of
 from hosted import Hosted
 
-from shardline import AuthenticationError, Checkpointer, InvalidInputError, StorageError, UnavailableError
+from shardline import AuthenticationError, Checkpointer, InvalidInputError, LaunchError, StorageError, UnavailableError
+from shardline.objects.mounts import mount_of
 
 SCRIPT = """
 import secrets, sys, numpy, shardline
@@ -125,3 +126,10 @@ def test_an_address_that_this_host_lacks_is_named(folder, monkeypatch):
     monkeypatch.setenv("SHARDLINE_ADDRESS", "ib9")
     with pytest.raises(UnavailableError, match=r"SHARDLINE_ADDRESS is 'ib9'.* lo \(127.0.0.1\)"):
         join(folder.store)
+
+
+def test_a_launch_whose_hosts_have_a_disk_each_says_so(folder):
+    if not mount_of(os.path.dirname(folder.store)).is_local:
+        pytest.skip("the temporary folder is not on a local disk")
+    with pytest.raises(LaunchError, match=r"missing rank 1.*is on this host's own disk .* do not share it"):
+        folder.join("run", 0, 2, "launch", "host-0", timeout=8)
