@@ -9,6 +9,7 @@ import pytest
 from harness import Cluster
 from hosted import Hosted
 from hypothesis import HealthCheck, settings
+from other_servers import Azurite, SeaweedFS
 from s3_server import S3Server
 from tiers import is_quick, turn
 
@@ -70,6 +71,27 @@ def bucket(s3_server: S3Server, monkeypatch: pytest.MonkeyPatch) -> str:
     for name, value in s3_server.env.items():
         monkeypatch.setenv(name, value)
     return s3_server.new_address()
+
+
+@pytest.fixture(scope="session")
+def azurite(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Azurite]:
+    with Azurite(tmp_path_factory.mktemp("azurite")) as server:
+        yield server
+
+
+@pytest.fixture(scope="session")
+def seaweedfs(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SeaweedFS]:
+    with SeaweedFS(tmp_path_factory.mktemp("seaweedfs")) as server:
+        yield server
+
+
+@pytest.fixture(params=["azurite", "seaweedfs"])
+def other_bucket(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> str:
+    """Like `bucket`, on Azure's emulator and then on a second S3 server."""
+    server = request.getfixturevalue(request.param)
+    for name, value in server.env.items():
+        monkeypatch.setenv(name, value)
+    return server.new_address()
 
 
 @pytest.fixture(params=["folder", "bucket"])

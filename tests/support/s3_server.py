@@ -16,10 +16,10 @@ BUCKET, KEY, SECRET = "checkpoints", "tester", "not-a-secret"
 _START_SECONDS = 60
 
 
-def find_minio():
-    if found := shutil.which("minio", path=os.pathsep.join([os.path.dirname(sys.executable), os.environ["PATH"]])):
+def find_program(name):
+    if found := shutil.which(name, path=os.pathsep.join([os.path.dirname(sys.executable), os.environ["PATH"]])):
         return found
-    raise unittest.SkipTest("This needs MinIO's server, `minio`. `make test` installs it if it finds micromamba.")
+    raise unittest.SkipTest(f"This needs `{name}`. `make test` installs it if it finds micromamba or npm.")
 
 
 class S3Server:
@@ -53,7 +53,14 @@ class S3Server:
 
     def start(self):
         settings = {"ROOT_USER": KEY, "ROOT_PASSWORD": SECRET, "BROWSER": "off", "UPDATE": "off"}
-        command = [find_minio(), "server", "--quiet", "--address", f"{self.host}:{self.port}", self.folder / "data"]
+        command = [
+            find_program("minio"),
+            "server",
+            "--quiet",
+            "--address",
+            f"{self.host}:{self.port}",
+            self.folder / "data",
+        ]
         with open(self.folder / "minio.log", "a") as log:
             env = {"HOME": str(self.folder), **{f"MINIO_{name}": value for name, value in settings.items()}}
             self.process = subprocess.Popen(command, env=env, stdout=log, stderr=log)
