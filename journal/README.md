@@ -63,6 +63,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Tries are ordered, and not inferred](ordering-tries.md)
 - [Hosts tell a new leader their past](hosts-tell-their-past.md)
 - [Staying within a host's memory](staging-memory.md)
+- [The agent's buffers and the memory that is free](buffers-and-free-memory.md)
 - [Overlap without guesses](overlap-without-guesses.md)
 - [Guarding overlapped saves](guarding-overlapped-saves.md)
 - [Not waiting at all: overlapped copies and warm restores](overlap-and-warm-restores.md)

@@ -85,7 +85,7 @@ class Loop:
         try:
             task = self.outside.spawn(main)
             no_limits: dict[str, Any] = dict.fromkeys(["_free_in_cgroups", "_free_to_commit"], lambda _: math.inf)
-            with patch.multiple(memory, _sum_of=lambda *_: _AVAILABLE_KIB, **no_limits):
+            with patch.multiple(memory, _sum_of=lambda *_: _AVAILABLE_KIB, _free_on_devices=lambda _: 0, **no_limits):
                 while not task.done():
                     self._turn()
             return task.result()

@@ -119,7 +119,7 @@ def test_a_new_agent_counts_the_arenas_that_its_workers_have(arenas: int, shares
         saves, (staged, arena) = saves_of_rank_0(), staged_of(9, MIB)
         staged.arenas = arenas
         saves.stage(0, Staging(None, staged, arena))
-        with mock.patch.object(memory, "available_bytes", lambda: memory._RESERVE_BYTES + shares_free * MIB):
+        with mock.patch.object(memory, "available_bytes", lambda: memory.RESERVE_BYTES + shares_free * MIB):
             await saves.pack(False)
             await saves._context.room.make()
             await saves.pack(False)

@@ -14,17 +14,20 @@ from shardline.errors import DataLossError, UnavailableError
 from shardline.format.manifest import Manifest
 from shardline.format.records import SaveId
 from shardline.format.segments import Scattered, Segment
-from shardline.limits import BLOCK_BYTES, RETRY_SECONDS, SECTION_BYTES, TRANSFER_SECONDS
+from shardline.limits import BLOCK_BYTES, MIB, RETRY_SECONDS, SECTION_BYTES, TRANSFER_SECONDS
 from shardline.protocol.coordinator_api import NodeSet
 from shardline.protocol.copy_api import Piece
 from shardline.protocol.restore_api import Locate, Placement, Placements
 from shardline.rpc.client import LeaderClient
 from shardline.runtime import clock
+from shardline.runtime.memory import available_bytes
 from shardline.tiers.checking import read_through
 from shardline.tiers.interface import Reader, Tier
 
 _PIECES = 64
 """A checkpoint of fewer segments is cut finer, since an interrupted copy keeps only the pieces that are whole."""
+_SECTIONS_IN_MEMORY = 6
+"""The most that the buffers hold for reading, writing and reading back."""
 
 
 def pieces_of(manifest: Manifest) -> list[Piece]:
@@ -56,7 +59,9 @@ class SegmentCopier:
         segment, checksums = placement.segment, dict[int, NDArray[np.uint64]]()
         sections = range(piece[0] - before, piece[1] - before)
         start, stop = sections.start * SECTION_BYTES, min(sections.stop * SECTION_BYTES, segment.size)
-        buffer = np.empty(min(segment.size, SECTION_BYTES) + BLOCK_BYTES, np.uint8).data
+        if (size := min(segment.size, SECTION_BYTES)) * _SECTIONS_IN_MEMORY > available_bytes():
+            raise UnavailableError(f"A copy needs {size * _SECTIONS_IN_MEMORY / MIB:.0f} MiB of free memory on a host.")
+        buffer = np.empty(size + BLOCK_BYTES, np.uint8).data
 
         async def read(address: int, size: int) -> Scattered:
             nonlocal placement

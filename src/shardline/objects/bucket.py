@@ -28,6 +28,7 @@ from shardline.native.direct_io import neighbours
 from shardline.objects import multipart
 from shardline.objects.interface import PIECE_BYTES_MAX, Fill, Listing
 from shardline.objects.mounts import Mount
+from shardline.runtime.memory import lanes
 from shardline.runtime.tasks import run_all
 from shardline.runtime.threads import ThreadPool
 
@@ -118,7 +119,8 @@ class Bucket:
                 raise UnavailableError("The upload was broken off.")
             return piece
 
-        options: Any = {"use_multipart": len(sizes) > 1, "chunk_size": sizes[0], "max_concurrency": _PARTS_AT_ONCE}
+        at_once = lanes(_PARTS_AT_ONCE, sizes[0])
+        options: Any = {"use_multipart": len(sizes) > 1, "chunk_size": sizes[0], "max_concurrency": at_once}
         sending = _call(obstore.put, self._uploads, self._prefix + name, map(next_piece, sizes), **options)
         sending.add_done_callback(lambda _: turns.release())
         self._spares = weakref.ref(spares := self._spares() or _Spares())

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import ctypes
+import math
 import mmap
+import weakref
 from collections.abc import AsyncIterator
 from typing import cast
 
@@ -23,6 +25,7 @@ class Buffers:
         self._slots = asyncio.Semaphore(count)
         self._free: list[tuple[memoryview, float]] = []
         self._trimming: asyncio.TimerHandle | None = None
+        _pools.add(self)
 
     @property
     def are_all_lent(self) -> bool:
@@ -44,10 +47,13 @@ class Buffers:
                 if self._trimming is None:
                     self._trim()
 
-    def _trim(self) -> None:
-        while self._free and clock.now() - self._free[0][1] >= self._idle_seconds:
+    def free_idle(self, seconds: float) -> None:
+        while self._free and clock.now() - self._free[0][1] >= seconds:
             # Dropping it is not enough: the traceback of a request that failed may still refer to it.
             cast(mmap.mmap, self._free.pop(0)[0].obj).madvise(mmap.MADV_DONTNEED)
+
+    def _trim(self) -> None:
+        self.free_idle(self._idle_seconds)
         self._trimming = (
             asyncio.get_running_loop().call_later(self._idle_seconds / 3, self._trim) if self._free else None
         )
@@ -57,6 +63,14 @@ class Buffers:
         with contextlib.suppress(OSError):  # no huge pages
             memory.madvise(linux.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)
         return memoryview(memory)
+
+
+_pools: weakref.WeakSet[Buffers] = weakref.WeakSet()
+
+
+def free_idle_buffers() -> None:
+    for pool in _pools:
+        pool.free_idle(-math.inf)
 
 
 def _huge_part(buffer: memoryview) -> memoryview:

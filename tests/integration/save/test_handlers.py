@@ -20,7 +20,6 @@ from interruptions import at_every_line, at_line, interrupted
 
 import shardline.torch
 from shardline import Checkpointer, NotSavedError
-from shardline.worker.restore.blocks import RestoreTarget
 from shardline.worker.save import arenas
 
 
@@ -33,7 +32,7 @@ def in_function(name: str) -> Callable[[FrameType], bool]:
 
 
 def test_prepare_never_writes_into_what_a_handler_has_staged(healthy: Cluster) -> None:
-    """The touching that a restore begins is slow here, so that a piece of it is under way when the handler comes."""
+    """The touching in the background is slow here, so that a piece of it is under way when the handler comes."""
     state = {"w": tensor_of(1, (1024, 1024))}
 
     def slow_room(*_: int) -> float:
@@ -42,7 +41,7 @@ def test_prepare_never_writes_into_what_a_handler_has_staged(healthy: Cluster) -
 
     for number in itertools.count():
         with alone(healthy) as ckpt, mock.patch.object(arenas, "_require_room", slow_room):
-            ckpt._begin_preparing(RestoreTarget(state, 0, 1, 1).layout)
+            ckpt._stager._slots[0].reserve(state["w"].nbytes, None)
             is_due = at_line(number, ("worker/save/arenas.py", "worker/copy_thread.py"))
             _, handled = interrupted(partial(ckpt.prepare, state), partial(ckpt.snapshot, 1, state), is_due)
         if not handled:

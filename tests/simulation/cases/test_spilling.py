@@ -55,7 +55,7 @@ async def require_the_snapshot(cluster: Cluster, history: History) -> None:
 
 def start_a_job_that_needs_the_memory(cluster: Cluster, history: History, monkeypatch: pytest.MonkeyPatch) -> Job:
     def available_bytes() -> int:
-        return memory._RESERVE_BYTES + (3 if bytes_held_on(cluster, "host0", MODEL.run) else 64) * MIB
+        return memory.RESERVE_BYTES + (3 if bytes_held_on(cluster, "host0", MODEL.run) else 64) * MIB
 
     monkeypatch.setattr(memory, "available_bytes", available_bytes)
     cluster.hosts = ["host0"]

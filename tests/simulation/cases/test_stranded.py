@@ -74,7 +74,7 @@ def test_it_is_freed_once_a_restart_gives_it_up_and_not_for_lack_of_memory(monke
 def test_it_outlasts_a_job_that_needs_its_memory(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         def available_bytes() -> int:
-            return memory._RESERVE_BYTES + (3 if has_a_snapshot(cluster) else 64) * MIB
+            return memory.RESERVE_BYTES + (3 if has_a_snapshot(cluster) else 64) * MIB
 
         await strand(cluster, history, 650)
         monkeypatch.setattr(memory, "available_bytes", available_bytes)

@@ -10,6 +10,7 @@ from itertools import accumulate
 import numpy as np
 
 from shardline import linux
+from shardline.errors import UnavailableError
 from shardline.format.records import SaveId
 from shardline.format.segments import ArrivingBlocks, Blocks, Segment
 from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
@@ -18,6 +19,7 @@ from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES
 from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.peer_api import Partition
 from shardline.runtime import clock
+from shardline.runtime.memory import available_bytes
 from shardline.runtime.tasks import Notifier, maybe_in_thread
 
 HELD_BYTES_MAX = 4096 * MIB
@@ -90,7 +92,7 @@ class CachedPartition:
 
 
 class PartitionCache:
-    """Holds at most `HELD_BYTES_MAX`. When it is full, readers that are ahead wait for those that are behind.
+    """Takes a bounded share of the memory. When it is full, readers that are ahead wait for those that are behind.
 
     That costs a restore nothing, since it ends with its slowest host, while dropping a partition too soon costs reading
     it again. Only partitions that are due earlier are waited for, so readers cannot wait for each other in a circle.
@@ -103,6 +105,7 @@ class PartitionCache:
     def __init__(self) -> None:
         self.changed = Notifier()
         self.size = 0
+        self._last_capacity = 0.0
         self._held: dict[_Key, CachedPartition] = {}
         self._unused: list[mmap.mmap] = []
         self._dropped: dict[_Key, tuple[float, float]] = {}
@@ -122,6 +125,8 @@ class PartitionCache:
             held.unserved = 0
             self._drop(held)
         if key not in self._held:
+            if size_of(partition.runs) > self._capacity:
+                raise UnavailableError("This host lacks the memory to read blocks for others.")
             if not self._make_room(save, partition):
                 return None
             _, left = self._dropped.pop(key, (0, 0))
@@ -152,7 +157,8 @@ class PartitionCache:
         """Whether there is room to read the partition before anybody has asked for it."""
         size = size_of(partition.runs)
         room = min(max(_AHEAD_BYTES_MIN, _AHEAD_PARTITIONS * size), HELD_BYTES_MAX - PARTITION_BYTES)
-        return (save, partition.runs) in self._held or not self.size or self.size + size <= room
+        is_wanted = not self.size or self.size + size <= room
+        return (save, partition.runs) in self._held or (is_wanted and self.size + size <= self._capacity)
 
     def settle(self, held: CachedPartition) -> None:
         """Call this whenever a use of the partition has ended."""
@@ -175,6 +181,13 @@ class PartitionCache:
         }
         self.changed.fire()
 
+    @property
+    def _capacity(self) -> float:
+        """It is measured while the cache has no memory. Loading a partition can take twice its size in buffers."""
+        if not (self._held or self._unused):
+            self._last_capacity = min(HELD_BYTES_MAX, available_bytes() / 4)
+        return self._last_capacity
+
     def _make_room(self, save: SaveId, partition: Partition) -> bool:
         def is_earlier(held: CachedPartition) -> bool:
             return held.save == save and held.partition.due_until <= partition.due
@@ -187,7 +200,7 @@ class PartitionCache:
                 held.partition.due if is_earlier(held) else -held.partition.due,
             )
 
-        most = HELD_BYTES_MAX - size_of(partition.runs)
+        most = self._capacity - size_of(partition.runs)
         for held in sorted(self._held.values(), key=order):
             if self.size <= most or (held.save == save and held.is_busy) or (is_earlier(held) and held.is_awaited):
                 break
@@ -199,7 +212,7 @@ class PartitionCache:
         """Take a dropped partition's memory if there is some. Fresh pages cost more than moving their bytes does."""
         while self._unused:
             memory = self._unused.pop()
-            if self.size + size + sum(map(len, self._unused)) <= HELD_BYTES_MAX:
+            if self.size + size + sum(map(len, self._unused)) <= self._capacity:
                 with contextlib.suppress(BufferError):  # something still has a view of it
                     memory.resize(size)
                     return memory

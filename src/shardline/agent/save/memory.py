@@ -4,9 +4,7 @@ from shardline.agent.save import freeing
 from shardline.agent.save.folder import HostFolder
 from shardline.errors import StagingError
 from shardline.limits import ARENAS, MIB
-from shardline.runtime.memory import available_bytes
-
-_RESERVE_BYTES = 64 * MIB
+from shardline.runtime.memory import RESERVE_BYTES, available_bytes
 
 
 def room(folder: HostFolder | None) -> float:
@@ -37,7 +35,7 @@ def require_room_for_snapshots(share: int, taken: int, is_mirrored: bool, folder
 
 
 def _room_and_remedy(folder: HostFolder | None) -> tuple[float, str]:
-    limits = [(available_bytes() - _RESERVE_BYTES, "Give the job more memory")]
+    limits = [(available_bytes() - RESERVE_BYTES, "Give the job more memory")]
     if folder:
         limits.append((folder.free_bytes(), f"Enlarge the file system of SHARDLINE_MEMORY_DIR ({folder.path.parent})"))
     return min(limits)

@@ -36,7 +36,7 @@ class Broadcast:
         options: RestoreOptions,
     ) -> RestoreReport:
         """Do what `Pinned.fill_from_values_too` does."""
-        pinned.expect(flat := FlatState(state))
+        flat = FlatState(state)
         wanted, saved = wanted_in(flat, contents), [each for each in pinned.listed if each.is_array]
         hosts = self._meet(pinned, len(saved))
         rings = self._find_rings(self._wanted_twice(wanted, contents, saved), hosts)

@@ -9,7 +9,6 @@ from functools import partial
 
 from shardline.errors import InvalidInputError, LaunchError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import Parent, branch_reader_of, check_run_name
-from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
 from shardline.worker.arguments import INT64, check_integer
@@ -57,9 +56,7 @@ class Start:
         return description
 
     @contextlib.contextmanager
-    def pin(
-        self, step: Asked, rewind: bool, own: Chooser, pin_own: Pinning, expect: Callable[[Layout], None]
-    ) -> Iterator[Pinned | None]:
+    def pin(self, step: Asked, rewind: bool, own: Chooser, pin_own: Pinning) -> Iterator[Pinned | None]:
         """Pin the branch's checkpoint, or else the step that it starts from. A follower gets only the first."""
         means_the_parent = not rewind and self._means_the_parent(step, own)
         with pin_own(None if means_the_parent else step) as pinned, contextlib.ExitStack() as stack:
@@ -67,7 +64,7 @@ class Start:
                 raise NotFoundError(f"Run {self._run!r} has just made its first commit, and so has no step {step}.")
             if not (pinned or own.cursor):
                 theirs = stack.enter_context(self._reading_the_parent())
-                pinned = stack.enter_context(theirs.pin(self._parent.step, False, False, lambda: None, expect))
+                pinned = stack.enter_context(theirs.pin(self._parent.step, False, False, lambda: None))
                 self._require_as_asked(step, pinned)
             yield pinned
 

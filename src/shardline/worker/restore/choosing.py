@@ -14,7 +14,6 @@ from typing import Literal, NamedTuple, TypeVar
 from shardline.errors import InvalidInputError, NotFoundError, PinExpiredError
 from shardline.format.following import Cursor
 from shardline.format.records import Pin, Want
-from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.runtime.threads import start_daemon
 from shardline.worker.copy_thread import Latch
@@ -53,7 +52,7 @@ class Chooser:
 
     def describe(self, step: Asked, check: Callable[[], None]) -> Description | None:
         try:
-            pinned = self._pinned(pin := self._resolve(step, False, False, check), lambda _: None)
+            pinned = self._pinned(pin := self._resolve(step, False, False, check))
             description = pinned.describe() if pinned else None
         except BaseException:
             self._link.locked(self._link.protocol.end_description)
@@ -66,7 +65,7 @@ class Chooser:
     def peek(self, step: Asked, read: Callable[[Pinned], T], check: Callable[[], None]) -> T | None:
         self.forget_description()
         try:
-            pinned = self._pinned(self._resolve(step, False, False, check), lambda _: None)
+            pinned = self._pinned(self._resolve(step, False, False, check))
             return read(pinned) if pinned else None
         finally:
             self._link.locked(self._link.protocol.end_description)
@@ -145,13 +144,8 @@ class Chooser:
         return self._described is not None and self._described.step is None
 
     @contextlib.contextmanager
-    def pin(
-        self, step: Asked, rewind: bool, is_early: bool, check: Callable[[], None], expect: Callable[[Layout], None]
-    ) -> Iterator[Pinned | None]:
-        """`expect` is told the layout of each state that is about to be filled.
-
-        With `is_early`, the caller can fall back, and so may be given a snapshot whose rescue is still running.
-        """
+    def pin(self, step: Asked, rewind: bool, is_early: bool, check: Callable[[], None]) -> Iterator[Pinned | None]:
+        """With `is_early`, the caller can fall back, and so may be given a snapshot whose rescue is still running."""
         pin, restored, described, promised = None, None, self._described, None
         is_sound = False
         if described and self.is_described(step) and not (rewind and step == "held"):
@@ -162,7 +156,7 @@ class Chooser:
             self._described = None
         self.forget_description()
         try:
-            pinned = self._pinned(pin := pin or self._resolve(step, rewind, is_early, check, is_sound), expect)
+            pinned = self._pinned(pin := pin or self._resolve(step, rewind, is_early, check, is_sound))
             if promised is not None and not (pinned and pinned.step == promised):
                 raise FallBackError(promised, pin)
             yield pinned
@@ -203,8 +197,8 @@ class Chooser:
         report_choice(self._run, pin)
         return pin
 
-    def _pinned(self, pin: Pin, expect: Callable[[Layout], None]) -> Pinned | None:
-        return Pinned(pin, self._link, self._timeout, expect) if pin.source else None
+    def _pinned(self, pin: Pin) -> Pinned | None:
+        return Pinned(pin, self._link, self._timeout) if pin.source else None
 
 
 def until_it_stands(pinned: Pinned, read: Callable[[Pinned], T]) -> T:

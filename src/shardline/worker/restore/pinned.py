@@ -17,7 +17,6 @@ from shardline.format.figures import Figures, FiguresByName
 from shardline.format.records import Pin
 from shardline.format.tables import pack_layout
 from shardline.plan.boxes import VALUE, Tensor
-from shardline.plan.layout import Layout
 from shardline.protocol import agent_api as api
 from shardline.rpc.host_channel import SharedMemory
 from shardline.state.names import Listing, is_outline
@@ -30,7 +29,7 @@ from shardline.worker.restore.blocks import RestoreTarget
 from shardline.worker.restore.filling import Arrays, being_filled
 from shardline.worker.restore.fitting import Fitting, RestoreOptions, RestoreReport, numpy_dtype
 from shardline.worker.restore.wholes import WholeArrays
-from shardline.worker.state import FlatState, PerRank, State, layout_of, require_saved_keys
+from shardline.worker.state import FlatState, PerRank, State, require_saved_keys
 
 log = logging.getLogger("shardline")
 
@@ -80,13 +79,11 @@ class Contents(Listing):
 class Pinned:
     """What `Checkpointer.pin` gives. It can be read until that `with` block ends."""
 
-    def __init__(self, pin: Pin, link: AgentClient, timeout: float, expect: Callable[[Layout], None]) -> None:
-        """`expect` is told the layout of each state that is about to be filled."""
+    def __init__(self, pin: Pin, link: AgentClient, timeout: float) -> None:
         self.number = pin.number
         """Which of the launch's restores this is. It is the same on all ranks."""
         self._link = link
         self._timeout = timeout
-        self._expect = expect
         self._filled: dict[str, tuple[int, ...]] = {}
         self._overwritten: dict[str, tuple[int, ...]] = {}
         """The saved shapes of what was filled with options: at all, and from snapshots that were then lost."""
@@ -162,11 +159,6 @@ class Pinned:
         self._fill_aside(values)
         return values
 
-    def expect(self, flat: FlatState) -> None:
-        """Get the memory ready for saving this state, of which `fill` will be given only a part."""
-        self._expect(layout_of(flat.boxes, self._link.protocol.member.rank, is_restore=True)[0])
-        self._expect = lambda _: None
-
     def fill(self, state: State, **options: Unpack[RestoreOptions]) -> RestoreReport:
         """Fill the state in place. Hosts share the reading only in the first call, so make that the large one."""
         return self._fill(FlatState(state), **options)
@@ -197,7 +189,6 @@ class Pinned:
         member = self._link.protocol.member
         with self.filling(flat.arrays):
             target = RestoreTarget(flat, member.rank, member.world_size, self.world_size, saved)
-            self._expect(target.layout)
             self._read(target)
         self.report = RestoreReport(self.step, tuple(missing), tuple(unexpected))
         return self.report

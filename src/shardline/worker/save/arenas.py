@@ -14,15 +14,15 @@ from shardline.errors import StagingError
 from shardline.limits import MIB
 from shardline.protocol.agent_api import BlankFile, SignOfLife
 from shardline.rpc.host_channel import Arena, SharedMemory
-from shardline.runtime.memory import available_bytes
+from shardline.runtime.memory import RESERVE_BYTES, available_bytes
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.devices import PageLocker
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
 """Extra room in each arena, so that it can be reused when plain values grow a little."""
 _TOUCHED_AT_ONCE = 8 * MIB
-_RESERVE_BYTES = 64 * MIB
-"""Staging leaves this much memory free, since eight ranks may each be about to touch pages that they saw free."""
+_PAGE_TABLES = 16 / 512
+"""The agent maps the arenas of up to 16 ranks, and pays for that only as it reads them."""
 _SHARES = 128
 """A rank takes at most 1/128 of the free memory before it checks again, since other ranks count on it too."""
 
@@ -100,9 +100,6 @@ class ArenaSlot:
         arena = self._arena
         is_idle = self.is_ready and not self._is_touching and arena is self._arena
         return arena if arena and is_idle and self._will_do(arena, size) else None
-
-    def begin_preparing(self, size: int) -> None:
-        self._begin_touching(self._arena_of(size))
 
     def prepare(self, size: int, locker: PageLocker | None) -> None:
         self._touch(arena := self._arena_of(size), math.inf)
@@ -202,7 +199,7 @@ def _allocate(size: int, rank: int, files: ArenaFiles) -> Arena:
 def _require_room(size: int, touched: int, rank: int) -> float:
     """Return the available bytes. The kernel would grant any size, and kill a process once the pages were touched."""
     available = available_bytes()
-    if size > (room := touched + available - _RESERVE_BYTES):
+    if size > (room := touched + available - RESERVE_BYTES - size * _PAGE_TABLES):
         raise StagingError(
             f"{_describe_need(size, rank)}, and only {max(room, 0) / MIB:,.0f} MiB of memory are available to it. "
             "Each rank of the host needs its own. Give the job more memory, or declare its replicas."

@@ -1,0 +1,61 @@
+"""Under a real cgroup's limit a job commits or is refused, and the kernel kills none of its processes."""
+
+import os
+import secrets
+import subprocess
+import sys
+
+import pytest
+from cgroups import memory_group
+from harness import eventually
+
+from shardline.limits import MIB
+
+STATE = 2 * 384 * MIB
+WORKER = """
+import sys, time, numpy as np
+from shardline import Checkpointer, NotSavedError, Shard
+from shardline.worker.restore.blocks import RestoreTarget
+
+store, launch, rank, kind = sys.argv[1], sys.argv[2], int(sys.argv[3]), sys.argv[4]
+data = np.empty(count := 96 << 20, np.int32)
+if kind == "untouched":
+    begin = RestoreTarget.begin
+    RestoreTarget.begin = lambda *arguments: (time.sleep(2), begin(*arguments))  # as with slow storage
+else:
+    data[:] = 7 * (kind == "first")
+is_shared = kind == "replicas"
+state = {"w": Shard(data, (2 * count,), (0 if is_shared else rank * count,))}
+with Checkpointer(store, "run", rank=rank, world_size=2, launch=launch, host=f"{launch}-{rank * is_shared}",
+                  read_only=is_shared) as ckpt:
+    last = ckpt.restore(state)
+    assert data.min() == data.max() == 7
+    try:
+        is_shared or ckpt.commit((last or 0) + 1, state)
+        print("done")
+    except NotSavedError as error:
+        print("refused" if "memory" in str(error) else error)
+"""
+
+
+def run_job(store, kind, free):
+    """`free` is what the limit leaves beyond the state. The interpreters take 100 MiB of it, or 160 with two agents."""
+    launch, env = secrets.token_hex(4), os.environ | {"SHARDLINE_ADDRESS": "lo", "OPENBLAS_NUM_THREADS": "1"}
+    with memory_group(STATE + free) as group:
+        commands = (group.wrap(sys.executable, "-c", WORKER, store, launch, rank, kind) for rank in range(2))
+        workers = [subprocess.Popen(each, env=env, stdout=subprocess.PIPE, text=True) for each in commands]
+        eventually(lambda: group.kills or None not in [each.poll() for each in workers], 300)
+        assert not group.kills
+        return {each.communicate()[0].strip() for each in workers}
+
+
+def test_a_job_with_room_for_just_one_copy_commits_and_resumes(place):
+    assert run_job(place, "first", STATE + 260 * MIB) == {"done"}
+    assert run_job(place, "resumed", STATE + 260 * MIB) == {"done"}
+
+
+@pytest.mark.parametrize(("kind", "free", "outcome"), [("untouched", 480, "refused"), ("replicas", 340, "done")])
+def test_a_job_with_no_room_for_a_copy_still_restores(tmp_path, kind, free, outcome):
+    """Arrays that have no pages yet must not lose them to an arena, and an owner's cache must fit beside the state."""
+    run_job(tmp_path, "first", 4 * STATE)
+    assert run_job(tmp_path, kind, free * MIB) == {outcome}
