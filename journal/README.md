@@ -120,6 +120,7 @@ Each page records one design decision: the problem, the options that were tried 
 ## The state and the adapters
 
 - [The stored tree](the-stored-tree.md)
+- [A value that differs goes to its own rank or its own group, or is refused](values-that-differ.md)
 - [The places of shards](places-of-shards.md)
 - [Values come back as they were, or are refused](values-as-they-were.md)
 - [Keyed values, registered types and low-bit optimizers](keyed-values.md)

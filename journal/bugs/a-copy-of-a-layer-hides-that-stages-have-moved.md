@@ -1,5 +1,7 @@
 # A copy of a layer hides that stages have changed ranks
 
+[One rule](../values-that-differ.md) has since replaced what this page describes.
+
 Found by an independent tester.
 
 **How it showed.** Stage 0 trained one layer and had a frozen copy of the only layer of stage 1. The stages changed ranks. With the model and the optimizer in the state, each scheduler got the other stage's `step_size`. The only warning was the usual one of other stages' optimizer entries. If one stage had a `SequentialLR` and the other a `StepLR`, the restore raised `KeyError: '_schedulers'`. Without the copy, both were right. The release does the same.

@@ -1,5 +1,7 @@
 # A base rate that the program had lowered was reset
 
+[One rule](../values-that-differ.md) has since replaced what this page describes.
+
 **Who found it.** A developer, while comparing the old code with [another fix](a-module-of-another-stage-causes-a-refusal.md). No release had it.
 
 **How it showed.** Two stages began with rates of 2 and 4, and the program halved their schedulers' base rates. Rank 0 alone saved one more tensor, and both restored it on the same layout. Rank 1 got a base rate of 4 in place of 2, without a warning.

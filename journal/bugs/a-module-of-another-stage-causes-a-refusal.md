@@ -1,5 +1,7 @@
 # A stage that reads another's module is refused its own plain values
 
+[One rule](../values-that-differ.md) has since replaced what this page describes.
+
 **Who found it.** It was a lead in [the long checks](../checks/faults-on-68592f9c.md), and a developer showed it on real processes.
 
 **How it showed.** Two stages have schedulers with different values. Rank 0 alone saves one more module, such as an average of its weights, and both restore it on the same layout. Rank 1 raised `InvalidInputError`. On 2221d449 each rank got its own values, so this was a regression. If rank 0 had also saved a copy of all of rank 1's layers, rank 1 could get rank 0's schedule in silence.

@@ -1,5 +1,7 @@
 # A moved stage keeps the rank's schedule for a layer that both stages train
 
+[One rule](../values-that-differ.md) has since replaced what this page describes.
+
 Found by an independent tester.
 
 **How it showed.** Two stages had one layer in common. Each had a scheduler with another `step_size`, whose optimizer had only that layer. The stages changed ranks, and each scheduler got the other stage's values without a warning. With each stage's own layer in that optimizer too, both were right. The release does the same. The restore was right for a while between the release and the rule that a scheduler which drives what it did keeps its rank's values.

@@ -1,5 +1,7 @@
 # A replica gets another replica's schedule
 
+[One rule](../values-that-differ.md) has since replaced what this page describes.
+
 Found by an independent tester.
 
 **How it showed.** Two replicas had different schedules, and each saved a tensor of its own beside the model. The optimizer was not in the state. On the same ranks, rank 0 then restored the tensor of rank 1 in place of its own. It got the `step_size` of rank 1 without a warning. The release gives each rank its own, since it always goes by the rank's number.

@@ -1,5 +1,7 @@
 # A scheduler does not follow the groups of a `ZeroRedundancyOptimizer`
 
+[One rule](../values-that-differ.md) has since replaced what this page describes.
+
 Found by an independent tester.
 
 **How it showed.** A `ZeroRedundancyOptimizer` was saved with two groups and restored with one, and the other way round. The restore returned, but the scheduler's lists had their old length, and the next `step` of a `LambdaLR` raised `ValueError`. With plain SGD the first was fitted and the second refused. The release fails in the same way.

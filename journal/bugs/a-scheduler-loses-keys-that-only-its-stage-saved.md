@@ -1,5 +1,7 @@
 # A scheduler loses the keys that only its stage saved
 
+[One rule](../values-that-differ.md) has since replaced what this page describes.
+
 Found by an independent tester.
 
 **How it showed.** On the ranks that saved them, one stage also restored a tensor that only the other had saved. Its scheduler came back without an attribute that it had gained in training. A `MultiStepLR` that was built with other milestones than the saved ones came back with none, or with the other stage's if it was built with those. Without that tensor, both were restored. The warning of entries that have no place counts the lost ones, but names an entry of the other stage's optimizer, as it does when nothing is lost. The release does the same.

@@ -1,5 +1,7 @@
 # On another layout, every rank got one rank's plain values
 
+[One rule](../values-that-differ.md) has since replaced what this page describes.
+
 A reader of the documents found this, and an independent tester showed it for schedulers.
 
 **How it showed.** Two stages with decays of their own changed ranks, and each went on with the other's. On another world size, all ranks got one rank's place in the data. Only the save had warned, and it said falsely that one copy was saved.

@@ -1,5 +1,7 @@
 # A rank's tensors do not always tell its stage
 
+[One rule](../values-that-differ.md) has since replaced what this page describes.
+
 An independent tester found both cases. They are open, and no fix has been tried.
 
 **How it shows.** Two stages swap ranks and restore only their schedulers. Each gets the other's values, without a warning.

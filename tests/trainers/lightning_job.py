@@ -9,7 +9,7 @@ from unittest import mock
 import lightning
 import pytest
 import torch
-from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint, Timer
 from torch.distributed.fsdp import fully_shard
 from torch.utils.data import DataLoader, DistributedSampler
 from torchdata.stateful_dataloader import StatefulDataLoader
@@ -44,6 +44,7 @@ class Model(lightning.LightningModule):
     def training_step(self, tokens, _):
         loss = torch.nn.functional.cross_entropy(self.net(tokens), tokens // 2)
         self.losses.append(self.trainer.strategy.reduce(loss.detach().clone()).item())
+        self.log("own", float(RANK - self.global_step))
         return loss
 
     def on_train_batch_end(self, *_):
@@ -66,7 +67,8 @@ def fit(run, seed, stop, is_sharded=False, snapshot_every=None, loader=DataLoade
         strategy = ShardlineDDPStrategy(sys.argv[1], run, **own) if run else "ddp"
     callbacks = [ModelCheckpoint(run, every_n_train_steps=stop)] if run and not snapshot_every else []
     quiet = {"logger": False, "enable_progress_bar": False, "enable_model_summary": False}
-    more |= {"callbacks": callbacks, "enable_checkpointing": bool(callbacks), **quiet}
+    by_rank = [Timer(), EarlyStopping("own", patience=END)]  # Their states differ between the ranks.
+    more |= {"callbacks": callbacks + by_rank, "enable_checkpointing": bool(callbacks), **quiet}
     trainer = lightning.Trainer(accelerator="cpu", devices=RANKS, strategy=strategy, max_steps=stop, **more)
     samples = range(BATCH * BATCHES)
     batches = loader(samples, BATCH // RANKS, sampler=DistributedSampler(samples, RANKS, RANK))

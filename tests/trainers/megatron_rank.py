@@ -82,8 +82,12 @@ class Rank:
     def load_with_cast(self) -> None:
         self.gpt.take(self.ckpt.load(self._state(0, is_loading=True), cast=True) or {})
 
-    def commit_with(self, step: int, entries: list[dict[str, Any]]) -> None:
-        self.ckpt.commit(step, self._state(step) | entries[dist.get_rank()])
+    def commit_with(self, step: int, entries: list[dict[str, Any]]) -> str | None:
+        """Return why it has failed."""
+        return self.ckpt.save(step, self._state(step) | entries[dist.get_rank()]).wait().reason or None
+
+    def load_unsharded(self, key: str) -> Any:
+        return (self.ckpt.load({}) or {})[key]
 
     def carry_extra_state(self, step: int, trap: Path | None, is_checked: bool = True) -> str:
         """Save and load the extra state of a stand-in for Transformer Engine, and give it to a fresh layer."""

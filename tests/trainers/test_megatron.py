@@ -230,13 +230,11 @@ def test_a_load_of_only_the_weights_lasts(healthy: Cluster, four: MegatronJob, i
 
 def test_what_is_not_sharded_and_differs_by_rank_is_never_lost_in_silence(healthy: Cluster, four: MegatronJob) -> None:
     start(four, healthy, "by-rank").train(1)
-    for step, entries, name in (
-        (1, [{"position": rank} for rank in range(4)], "'not_sharded.position'"),
-        (2, [{}, {}, {}, {"position": 3}], "'not_sharded'"),
-    ):
-        four.call("warnings")
-        four.call("commit_with", step, entries)
-        assert f"{name} differs between ranks" in "".join(four.call("warnings")[0])
+    for reason in four.call("commit_with", 1, [{"position": rank} for rank in range(4)]):
+        assert "'not_sharded.position' differs between ranks" in reason
+    assert four.call("commit_with", 2, [{}, {}, {}, {"position": 3}]) == [None] * 4
+    assert four.call("load_unsharded", "position") == [3] * 4
+    four.call("warnings")
     four.call("commit_with", 3, [{"position": PerRank(rank)} for rank in range(4)])
     assert not any(four.call("warnings"))
     assert four.call("load_per_rank", "position") == [0, 1, 2, 3]

@@ -16,7 +16,7 @@ from shardline.agent.save.host_layout import HostLayout
 from shardline.coordinator.launch.planner import make_plan
 from shardline.errors import DataLossError, InvalidInputError, UnavailableError
 from shardline.format.tables import pack_host_layout, unpack_host_layouts, unpack_layout
-from shardline.plan.boxes import Tensor
+from shardline.plan.boxes import OWN_COPIES, Tensor
 from shardline.plan.bundles import Bundle, BundledLayout, Contents
 from shardline.plan.layout import THIN_SLICES
 from shardline.plan.rows import PlannedRows
@@ -151,8 +151,9 @@ def test_every_rank_with_a_different_copy_is_named_though_its_host_s_bundle_was_
     job = [titan(rank) for rank in range(12)]
     for rank in (2, 4, 11):  # beside the original, first on a later host, and last on one
         job[rank]["0.groups.7.lr"] = 0.25
-    (warning,) = list(verdict(stage(job), 4))
-    assert warning.startswith("'0.groups.7.lr' differs between ranks 0, 2, 4, 11, which hold it as copies")
+    (warning,) = list(verdict(stage([each | {OWN_COPIES: None} for each in job]), 4))
+    for said in warning, str(verdict(stage(job), 4)):
+        assert said.startswith("'0.groups.7.lr' differs between ranks 0, 2, 4, 11, which hold it as copies")
     job[9]["0.step"] = np.zeros(())
     assert str(verdict(stage(job), 4)).startswith("'0.step' differs between ranks 0, 9, which hold it as copies")
 

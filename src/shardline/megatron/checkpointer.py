@@ -29,12 +29,14 @@ from shardline.torch.extra_state import (
     require_restorable_extra_state,
     require_safe_extra_state,
 )
+from shardline.torch.values import from_plain
 
 log = logging.getLogger("shardline")
 
 _COMMON = "common_state/shard_0_1"
 """Megatron's name for everything in the state that is not sharded."""
 _MAIN_COPY = "optimizer.state.param."
+_COMPARED = "not_sharded."
 _NOT_COMPARED = {"args", "optimizer"}
 """In Megatron-LM, `args` has each rank's own number, and an optimizer's groups may be in another order on each rank."""
 
@@ -71,9 +73,8 @@ class Checkpointer(shardline.torch.Checkpointer):
         if has_engine():
             require_restorable_extra_state("", dict_list_map_outplace(lambda item: item.data, sharded), {})
         flat = _take_per_rank(common)
-        # A load gives rank 0's part to all ranks. With these copies, the store warns if another rank's differs.
-        flat["not_sharded"] = tuple(compared := sorted(common.keys() - _NOT_COMPARED, key=str))
-        flat |= {f"not_sharded.{key}": (common[key],) for key in compared}
+        # A load gives one part to all ranks. With these copies, the save fails if another rank's differs.
+        flat |= {f"{_COMPARED}{key}": (common[key],) for key in sorted(common.keys() - _NOT_COMPARED, key=str)}
         for name, item, shards in chain(model_shards(sharded), optimizer_shards(optimizers.values(), state, False)):
             if is_saved_here(item):
                 flat.setdefault(name, []).extend(shards)
@@ -140,6 +141,7 @@ class Checkpointer(shardline.torch.Checkpointer):
                 for shard in shards:
                     shard.data.zero_()
         self.fill(pinned, flat, cast=cast, resize=resized)
+        flat[_COMMON][0].update(_left_out_by_rank_0(pinned, flat[_COMMON][0]))
         if state:
             self._warn_of_unloaded_tensors(pinned, flat.keys() | replaced)
         exempt = names_of_no_pickles("", dict_list_map_outplace(lambda item: item.data, sharded))
@@ -173,6 +175,12 @@ def _is_main_copy_closer(pinned: Pinned, name: str, dtype: torch.dtype) -> bool:
     """In fp32 a weight is its own main copy. So if it was saved in bf16 or fp16, it must get the saved main copy."""
     weight, main = pinned.tensors.get(name), pinned.tensors.get(_MAIN_COPY + name)
     return bool(weight and main and dtype == torch.float32 and main.dtype == "float32" != weight.dtype)
+
+
+def _left_out_by_rank_0(pinned: Pinned, common: dict[Any, Any]) -> dict[str, Any]:
+    """Return what is not sharded, and was saved only by other ranks."""
+    names = {name for name in pinned.values if name.startswith(_COMPARED)} - {f"{_COMPARED}{key}" for key in common}
+    return {name.removeprefix(_COMPARED): from_plain(name, each)[0] for name, each in pinned.read_aside(names).items()}
 
 
 def _take_per_rank(state: dict[str, Any]) -> dict[str, Any]:

@@ -21,6 +21,8 @@ Mask = NDArray[np.bool_]
 
 OUTLINE = "shardline_outline-"
 """Begins the key of an entry that Shardline saves for itself."""
+OWN_COPIES = f"{OUTLINE}own-copies"
+"""An entry of this name says that each rank also saves its own copy of the plain values, so that those may differ."""
 
 # Plain values travel as tensors too. One item holds a whole encoded value, so item sizes vary by box.
 VALUE = "a plain value"

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from shardline.errors import InvalidInputError
 from shardline.format.values import pack_value, unpack_value
+from shardline.plan.boxes import OWN_COPIES
 
 HIDDEN_PREFIX = "shardline_"
 TREES = f"{HIDDEN_PREFIX}tree"
@@ -139,4 +140,4 @@ def is_tree(name: str) -> bool:
 
 def is_hidden(name: str) -> bool:
     """Whether the entry is none of the program's."""
-    return is_tree(name) or name.startswith(SOURCE)
+    return is_tree(name) or name.startswith(SOURCE) or name == OWN_COPIES

@@ -12,10 +12,8 @@ from torch.utils.data import DataLoader, DistributedSampler
 
 from shardline import Pinned
 from shardline.adapter import Note
-from shardline.torch.differing import Reader
+from shardline.torch.differing import Reader, refuse
 
-WORKERS_SEED = "._main_snapshot._base_seed"
-"""Ends the name of a number that each rank's loader has drawn at random."""
 _COUNTS = "yielded", "samples_yielded"
 _STATES = "_snapshot", "_main_snapshot", "_index_sampler_state", "_sampler_iter_state", "sampler_state"
 
@@ -68,7 +66,7 @@ def fit_place(name: str, stateful: Any, state: Any, note: Note, pinned: Pinned, 
             holder[key] = place
     elif not reader.takes_any_copy(name):
         was = before or f"up to {pinned.world_size}"
-        reader.refuse(f"{name!r} was saved within a pass of {was} ranks, and {now} cannot go on at that row.", name)
+        refuse(f"{name!r} was saved within a pass of {was} ranks, and {now} cannot go on at that row.", name)
 
 
 def _counts_in(state: Any) -> Iterator[tuple[dict[str, Any], str]]:

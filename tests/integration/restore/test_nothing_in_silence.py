@@ -70,12 +70,14 @@ def test_every_rank_warns_of_what_it_has_no_place_for(pair: Job, caplog: pytest.
 
 
 @pytest.mark.parametrize("lists", [([], [1, 2]), ([1, 2], [])])
-def test_a_list_that_is_empty_on_one_rank_is_warned_of(pair: Job, lists: Any) -> None:
+def test_a_list_that_is_empty_on_one_rank_comes_back_to_it_or_fails_the_save(pair: Job, lists: Any) -> None:
     outcome = pair.save(1, lambda rank: {"pending": lists[rank]})
-    assert outcome.status == "committed" and "'pending' differs" in "".join(outcome.warnings)
+    if type(pair.ranks[0]) is Checkpointer:
+        assert outcome.status == "failed" and "'pending' differs" in outcome.reason
+        return
     states: Any = [{"pending": []}, {"pending": None}]
     pair.each(lambda ckpt: ckpt.restore(states[ckpt.rank]))
-    assert states == [{"pending": lists[0]}] * 2
+    assert states == [{"pending": each} for each in lists]
 
 
 def test_other_keys_with_dots_are_not_unexpected(pair: Job) -> None:

@@ -28,17 +28,6 @@ def test_ranks_get_one_step_though_only_some_try_a_restore_again(healthy, retryi
     demand(len(set(steps) - {None}) == 1, f"the ranks have steps {steps}")
 
 
-@beside_a_control("places", [5, 5], [5, 6], reason="Plain values that differ only warn.")
-def test_a_plain_value_comes_back_to_its_rank_or_the_save_fails(healthy, places):
-    with healthy.launch(secrets.token_hex(8), 2) as job:
-        if job.save(1, lambda rank: {"place": places[rank]}).status != "committed":
-            assert places[0] != places[1]
-            return
-        states = [{"place": None}, {"place": None}]
-        job.each(lambda ckpt: ckpt.restore(states[ckpt.rank]))
-    demand([each["place"] for each in states] == places, f"the ranks have {states}")
-
-
 @beside_a_control("damage", 0, 1, reason="The agent makes the first checksum.")
 def test_a_bit_that_flips_in_shared_memory_is_not_committed(healthy, monkeypatch, damage):
     def plan_and_note(*arguments, plan=Stager.plan, **options):

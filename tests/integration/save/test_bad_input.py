@@ -1,6 +1,5 @@
 """Each mistake gets an error that names the tensor or rank, and costs no committed checkpoint."""
 
-import logging
 import re
 import secrets
 from collections.abc import Callable, Iterator
@@ -112,15 +111,18 @@ def test_a_shard_cut_among_differing_copies_fails_the_save(job: Job) -> None:
         np.int8,
     ],
 )
-def test_differing_copies_taken_whole_give_a_warning(
-    healthy: Cluster, caplog: pytest.LogCaptureFixture, differing: Callable[[int], Any]
+def test_plain_values_that_differ_fail_the_save_unless_may_differ_names_them(
+    healthy: Cluster, differing: Callable[[int], Any]
 ) -> None:
-    with healthy.launch(secrets.token_hex(8), 2) as job, caplog.at_level(logging.WARNING):
+    with healthy.launch(secrets.token_hex(8), 2) as job:
         outcome = job.save(1, lambda rank: {"seed": differing(rank), "same": 5})
-    assert outcome.status == "committed"
-    assert len(outcome.warnings) == 1
-    assert "'seed' differs between ranks 0, 1" in outcome.warnings[0]
-    assert outcome.warnings[0] in caplog.text
+    assert outcome.status == "failed"
+    assert "'seed' differs between ranks 0, 1" in outcome.reason and "may_differ" in outcome.reason
+    with healthy.launch(secrets.token_hex(8), 2, may_differ=["seed"]) as job:
+        outcome = job.save(1, lambda rank: {"seed": differing(rank), "same": 5})
+        states = [{"seed": None}, {"seed": None}]
+        job.each(lambda ckpt: ckpt.restore(states[ckpt.rank]))
+    assert (outcome.status, list(outcome.warnings), states) == ("committed", [], [{"seed": differing(0)}] * 2)
 
 
 def read_only_array() -> Any:

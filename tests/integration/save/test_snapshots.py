@@ -205,7 +205,8 @@ def test_a_snapshot_whose_copies_differ_fails_and_displaces_no_sound_one(
 
         return outcome_of([ckpt.snapshot(step, state_of(ckpt.rank)) for ckpt in job.ranks])
 
-    with crashing(healthy.launch(run := f"drifting-{hosts}-{replicas}", 2, hosts, may_differ=["free"])) as job:
+    free = ["free", "seed"]
+    with crashing(healthy.launch(run := f"drifting-{hosts}-{replicas}", 2, hosts, may_differ=free)) as job:
         assert take(1, differs=False).status == "held"
         outcome = take(2, differs=True)
         assert outcome.status == "failed" and "'copied' differs between ranks 0, 1" in outcome.reason

@@ -1,11 +1,11 @@
-"""Restores on the same world size in which a scheduler gets values that do not belong to it, or lacks its own."""
+"""On the same world size, a scheduler gets the values of its own rank or its own groups, or is refused."""
 
 import secrets
 
+import pytest
 import torch
 import torch.distributed as dist
 from harness import PATIENCE
-from open_bugs import beside_a_control, demand
 from torch import nn
 from torch.distributed.optim import ZeroRedundancyOptimizer
 from torch.optim.lr_scheduler import ConstantLR, MultiStepLR, SequentialLR, StepLR
@@ -30,8 +30,6 @@ def restored_attribute(store, run, saved, state, attribute):
         except InvalidInputError as error:
             assert "was saved with different values" in str(error)
             return "refused"
-        except KeyError as error:
-            return repr(error)
     return vars(state["scheduler"]).get(attribute)
 
 
@@ -42,18 +40,14 @@ def restore_step_size(store, run, before, after, has_optimizer):
     return restored_attribute(store, run, saved, state, "step_size")
 
 
-def demand_right_or_refused(got, wanted):
-    demand(all(each in (right, "refused") for each, right in zip(got, wanted, strict=True)), f"The ranks got {got}.")
-
-
 def swapped(stages):
     return " ".join(reversed(stages.split()))
 
 
-@beside_a_control("stages", "A B", "Ab B", reason="A copy of a layer counts as the layer.")
+@pytest.mark.parametrize("stages", ["A B", "Ab B", "Ab aB", "TA TB"])
 def test_a_moved_stage_gets_its_schedule_though_the_other_had_a_copy_of_its_layers(healthy, stages):
     got = on_ranks(healthy, 2, restore_step_size, secrets.token_hex(8), stages, swapped(stages), True)
-    demand_right_or_refused(got, [11, 10])
+    assert got == [11, 10]
 
 
 def restore_moved_classes(store, run, stages):
@@ -63,21 +57,18 @@ def restore_moved_classes(store, run, stages):
     return restored_attribute(store, run, saved, state, "_milestones")
 
 
-@beside_a_control("stages", "A B", "Ab B", reason="The scheduler is given the state of the other stage's class.")
-def test_a_moved_stage_s_scheduler_loads_though_the_other_had_a_copy_of_its_layers(healthy, stages):
-    demand_right_or_refused(on_ranks(healthy, 2, restore_moved_classes, secrets.token_hex(8), stages), [[3], None])
+@pytest.mark.parametrize(("stages", "wanted"), [("A B", [3]), ("Ab B", "refused")])
+def test_a_moved_stage_s_scheduler_is_not_given_the_state_of_another_class(healthy, stages, wanted):
+    assert on_ranks(healthy, 2, restore_moved_classes, secrets.token_hex(8), stages) == [wanted, None]
 
 
-@beside_a_control("stages", "TA TB", "Ta Tb", reason="The scheduler drives what it did, so it goes by the rank.")
-def test_a_moved_stage_gets_its_schedule_for_a_layer_that_both_stages_train(healthy, stages):
-    got = on_ranks(healthy, 2, restore_step_size, secrets.token_hex(8), stages, swapped(stages), True)
-    demand_right_or_refused(got, [11, 10])
+def test_a_moved_stage_is_refused_a_schedule_for_a_layer_that_both_stages_train(healthy):
+    assert on_ranks(healthy, 2, restore_step_size, secrets.token_hex(8), "Ta Tb", "Tb Ta", True) == ["refused"] * 2
 
 
-@beside_a_control("after", "A0 A1", "A1 A1", reason="The tensors beside the model make it pass for the other replica.")
-def test_a_replica_keeps_its_schedule_though_it_reads_another_s_tensor_in_place_of_its_own(healthy, after):
-    got = on_ranks(healthy, 2, restore_step_size, secrets.token_hex(8), "A0 A1", after, False)
-    demand_right_or_refused(got, [10, 11])
+@pytest.mark.parametrize(("after", "wanted"), [("A0 A1", [10, 11]), ("A1 A1", ["refused", 11])])
+def test_a_replica_does_not_get_the_schedule_of_another_whose_tensor_it_reads(healthy, after, wanted):
+    assert on_ranks(healthy, 2, restore_step_size, secrets.token_hex(8), "A0 A1", after, False) == wanted
 
 
 def restore_a_later_attribute(store, run, after):
@@ -87,21 +78,25 @@ def restore_a_later_attribute(store, run, after):
     return restored_attribute(store, run, saved, state, "restarts")
 
 
-@beside_a_control("after", "A0 B", "A0 B0", reason="It gets only the keys that it has or that all stages saved.")
-def test_a_stage_keeps_an_attribute_of_its_scheduler_though_it_reads_another_s_tensor(healthy, after):
-    demand_right_or_refused(on_ranks(healthy, 2, restore_a_later_attribute, secrets.token_hex(8), after), [None, 3])
+@pytest.mark.parametrize(("after", "wanted"), [("A0 B", 3), ("A0 B0", "refused")])
+def test_a_scheduler_does_not_lose_an_attribute_that_only_its_stage_saved(healthy, after, wanted):
+    assert on_ranks(healthy, 2, restore_a_later_attribute, secrets.token_hex(8), after) == [None, wanted]
 
 
-def restore_milestones(store, run, after):
+def restore_milestones(store, run, after, is_built_alike=False):
     rank = dist.get_rank()
     saved = state_of(["A0", "B"][rank], lambda each: MultiStepLR(each, [3 + rank]))
-    state = state_of(after.split()[rank], lambda each: MultiStepLR(each, [3]))
+    state = state_of(after.split()[rank], lambda each: MultiStepLR(each, [3 + rank * is_built_alike]))
     return restored_attribute(store, run, saved, state, "milestones")
 
 
-@beside_a_control("after", "A0 B", "A0 B0", reason="Milestones are keys, and it gets those that it has.")
-def test_a_stage_keeps_its_milestones_though_it_reads_another_s_tensor(healthy, after):
-    demand_right_or_refused(on_ranks(healthy, 2, restore_milestones, secrets.token_hex(8), after), [{3: 1}, {4: 1}])
+@pytest.mark.parametrize(("after", "wanted"), [("A0 B", {4: 1}), ("A0 B0", "refused")])
+def test_a_scheduler_does_not_get_another_stage_s_milestone_that_it_was_built_with(healthy, after, wanted):
+    assert on_ranks(healthy, 2, restore_milestones, secrets.token_hex(8), after) == [{3: 1}, wanted]
+
+
+def test_a_scheduler_keeps_the_milestones_of_its_own_stage_that_it_was_built_with(healthy):
+    assert on_ranks(healthy, 2, restore_milestones, secrets.token_hex(8), "A0 B0", True) == [{3: 1}, {4: 1}]
 
 
 def restore_merged_groups(store, run, is_zero):
@@ -114,7 +109,7 @@ def restore_merged_groups(store, run, is_zero):
     return restored_attribute(store, run, state_with(2), state_with(1), "base_lrs")
 
 
-@beside_a_control("is_zero", False, True, reason="The restore knows the optimizer only by its stand-in.")
+@pytest.mark.parametrize("is_zero", [False, True])
 def test_a_scheduler_s_lists_follow_the_groups_of_a_zero_redundancy_optimizer(healthy, is_zero):
     got = on_ranks(healthy, 2, restore_merged_groups, secrets.token_hex(8), is_zero)
-    demand(got == [[1], [1]], f"The ranks got {got}.")
+    assert got == [[1], [1]]

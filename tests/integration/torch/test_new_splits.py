@@ -100,12 +100,16 @@ def test_a_scheduler_s_lists_follow_the_groups(healthy):
     assert resumed == unbroken
 
 
-def test_lists_that_may_be_another_stage_s_are_not_fitted_to_another_number_of_groups(healthy):
-    rates_on(healthy, run := secrets.token_hex(8), [[0, 1], [2, 3]], ["peak by layer", "own peak"], True)
-    with pytest.raises(InvalidInputError, match="does not say which value belongs"):
-        rates_on(healthy, run, [[2]], ["peak by layer"], True)
-    with pytest.raises(InvalidInputError, match="max_lrs' was saved with different values"):
-        rates_on(healthy, run, [[0, 1, 2], [1, 2, 3]], ["own peak"], True)
+def test_the_lists_of_several_stages_are_put_together_item_by_item(healthy):
+    kinds = ["peak by layer", "own peak"]
+    unbroken = rates_on(healthy, run := secrets.token_hex(8), [[0, 1], [2, 3]], kinds, True)
+    assert rates_on(healthy, run, [[0, 3], [1, 2]], kinds, True) == unbroken
+    assert rates_on(healthy, run, [[2]], kinds, True) == {key: unbroken[key] for key in unbroken if key[1] == 2}
+
+
+def test_a_scheduler_s_lists_follow_groups_that_have_changed_places(healthy):
+    unbroken = rates_on(healthy, run := secrets.token_hex(8), [[0, 1]], ["peak by layer"], True)
+    assert rates_on(healthy, run, [[1, 0]], ["peak by layer"], True) == unbroken
 
 
 def test_a_stage_that_is_left_with_one_of_its_layers_keeps_that_layer_s_rates(healthy):
@@ -151,53 +155,59 @@ def test_layers_of_several_stages_share_a_scheduler_only_if_just_their_rates_dif
         rates_on(healthy, run, [[0, 3]], ["own decay"], False)
 
 
-def restore_what_another_stage_saved_besides(store, run, is_in_object):
-    def best(tensor):
-        return {"best": Holder({"loss": tensor}) if is_in_object else tensor}
+def save_places(store, run, is_in_object):
+    """Only the first rank saves `best`."""
+
+    def state(place):
+        data = {"epoch": 3, "place": place}
+        return {"model": nn.ParameterList([torch.ones(1)]), "data": Holder(data) if is_in_object else data}
+
+    def restore(besides, **options):
+        with Checkpointer(store, run, timeout=PATIENCE, **options) as ckpt:
+            ckpt.restore(fresh := state(None) | besides)
+        return fresh["data"].state if is_in_object else fresh["data"]
 
     rank = dist.get_rank()
-    state = {"model": nn.ModuleDict({str(rank): nn.Linear(2, 2)}), "meter": Holder({"sum": 10 + rank})}
-    state["optimizer"], fresh = (torch.optim.Adam(state["model"].parameters()) for _ in range(2))
-    state["model"][str(rank)](torch.ones(2)).sum().backward()
-    state["optimizer"].step()
+    saved, best = {"epoch": 3, "place": [10 + rank]}, {"best": torch.ones(1)}
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
-        ckpt.commit(1, state | ({} if rank else best(torch.ones(1))))
-        ckpt.restore(state | {"optimizer": fresh, "meter": (meter := Holder(None))} | best(torch.zeros(1)))
-    return meter.state["sum"]
+        (warning,) = ckpt.save(1, state(saved["place"]) | ({} if rank else best)).wait(PATIENCE).warnings
+    assert "'data.place' differs" in warning
+    assert restore({} if rank else best) == restore(best, may_differ=["data"]) == saved
+    with pytest.raises(InvalidInputError, match="different values") if rank else contextlib.nullcontext():
+        restore(best)
 
 
 @pytest.mark.parametrize("is_in_object", [False, True])
-def test_a_stage_keeps_its_values_though_it_reads_a_tensor_that_only_another_saved(healthy, is_in_object):
-    run = secrets.token_hex(8)
-    assert on_ranks(healthy, 2, restore_what_another_stage_saved_besides, run, is_in_object) == [10, 11]
-
-
-def save_places(store, run):
-    """Only the first rank saves `best`, and both restore it."""
-    rank = dist.get_rank()
-    state = {"model": nn.ParameterList([torch.ones(1)]), "data": Holder({"epoch": 3, "place": 10 + rank})}
-    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
-        (warning,) = ckpt.save(1, state | ({} if rank else {"best": torch.ones(1)})).wait(PATIENCE).warnings
-        assert "its own back only within an object" in warning
-        ckpt.restore(state | {"data": (data := Holder(None)), "best": torch.zeros(1)})
-    assert data.state == {"epoch": 3, "place": 10 + rank}
-
-
-def test_another_world_size_gets_one_rank_s_value_only_if_it_asks_for_that_or_only_reads(healthy, caplog):
+def test_a_value_that_differs_goes_to_another_rank_only_if_may_differ_names_it(healthy, is_in_object):
     def restore(**options):
+        data = Holder(None) if is_in_object else {"epoch": None, "place": None}
         with Checkpointer(healthy.store, run, host=healthy.host("host-0"), timeout=PATIENCE, **options) as ckpt:
-            ckpt.restore({"data": (data := Holder(None)), "best": best})
-        return data.state
+            ckpt.restore({"data": data, "best": best})
+        return data.state if is_in_object else data
 
-    on_ranks(healthy, 2, save_places, run := secrets.token_hex(8))
+    on_ranks(healthy, 2, save_places, run := secrets.token_hex(8), is_in_object)
     best = torch.zeros(1)
-    with pytest.raises(InvalidInputError, match=r"may_differ=\['data\.place'\]"):
-        restore()
+    for read_only in False, True:
+        with pytest.raises(InvalidInputError, match=r"may_differ=\['data\.place'\]"):
+            restore(read_only=read_only)
     assert not best.item()
-    assert restore(may_differ=["data.place"]) == {"epoch": 3, "place": 10}
-    assert "different values" not in caplog.text
-    assert restore(read_only=True) == {"epoch": 3, "place": 10}
-    assert "'data.place' was saved with different values" in caplog.text
+    assert restore(may_differ=["data.place"]) == {"epoch": 3, "place": [10]}
+
+
+def hold(store, run, saved):
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, {name: Holder(each[dist.get_rank()]) for name, each in saved.items()})
+
+
+def test_on_another_world_size_a_key_that_only_some_ranks_saved_goes_to_a_rank_that_names_it(healthy):
+    saved = {"shares": [{"dp 0": 5}, {"dp 1": 6}], "late": [{"a": 1}, {"a": 1, "b": 2}], "uneven": [{"a": 1}, None]}
+    on_ranks(healthy, 2, hold, run := secrets.token_hex(8), saved)
+    with Checkpointer(healthy.store, run, host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        ckpt.restore({"shares": (shares := Holder({"dp 1": 0}))})
+        assert shares.state == {"dp 1": 6}
+        for name, held in ("shares", {"dp 2": 0}), ("late", {"a": 0}), ("uneven", None), ("uneven", {"a": 0}):
+            with pytest.raises(InvalidInputError, match=f"'{name}' was saved with different values"):
+                ckpt.restore({name: Holder(held)})
 
 
 def hold_counts_in_the_rank_s_order(store, run):
@@ -222,11 +232,11 @@ def hold_a_layer(store, run, layers):
     return own.state["value"]
 
 
-def test_any_object_follows_the_layers_only_if_several_ranks_with_those_agreed(healthy):
+def test_an_object_of_another_class_does_not_follow_the_layers(healthy):
     on_ranks(healthy, 3, hold_a_layer, run := secrets.token_hex(8), "abb")
-    assert on_ranks(healthy, 1, hold_a_layer, run, "b") == ["b"]
-    with pytest.raises(InvalidInputError, match="saved with different values"):
-        on_ranks(healthy, 1, hold_a_layer, run, "a")
+    for layer in "ab":
+        with pytest.raises(InvalidInputError, match="saved with different values"):
+            on_ranks(healthy, 1, hold_a_layer, run, layer)
 
 
 def stepped(order):

@@ -44,6 +44,11 @@ def test_no_group_gets_another_s_rate_once_a_layer_is_frozen(healthy, frozen, ki
     assert tuple(group["lr"] for group in state["optimizer"].param_groups) == SCALES[frozen:]
 
 
+def test_no_group_gets_another_s_rate_once_the_groups_have_changed_places(healthy):
+    restore(healthy, state_of(range(3)), state := state_of([2, 0, 1]))
+    assert state["scheduler"].scales == [1.0, 0.25, 0.5]
+
+
 def test_a_list_whose_values_have_changed_too_is_refused(healthy):
     with pytest.raises(InvalidInputError, match=r"'scheduler\.scales' was saved for 3 parameter groups"):
         restore(healthy, state_of(range(3), scales=(1.0, 2.0, 4.0)), state_of(range(1, 3)))

@@ -6,7 +6,6 @@ import pytest
 import torch
 import torch.distributed as dist
 from harness import PATIENCE
-from open_bugs import beside_a_control, demand
 from torch import nn
 from torch_ranks import on_ranks
 
@@ -45,18 +44,27 @@ def outcomes(folder):
     return [(folder / f"stage-{stage}").read_text() for stage in range(2)]
 
 
-@beside_a_control("has_extra", False, True, reason="The stage's two ranks count as two roles.")
-def test_fewer_replicas_get_the_value_on_which_their_stage_agreed(healthy, tmp_path, has_extra):
+@pytest.mark.parametrize("has_extra", [False, True])
+def test_fewer_replicas_get_their_stage_s_scheduler_and_are_refused_its_other_values(healthy, tmp_path, has_extra):
     on_ranks(healthy, 4, save, run := secrets.token_hex(8), [0, 0, 1, 1], has_extra)
-    on_ranks(healthy, 2, restore, run, [0, 1], "model meter", tmp_path)
-    demand(outcomes(tmp_path) == ["10", "11"], f"The stages got {outcomes(tmp_path)}.")
+    for names, wanted in ("model optimizer scheduler", ["10", "11"]), ("model meter", ["refused"] * 2):
+        on_ranks(healthy, 2, restore, run, [0, 1], names, tmp_path)
+        assert outcomes(tmp_path) == wanted
 
 
-@beside_a_control("names", "model optimizer scheduler", "scheduler", reason="It goes by the rank's number.")
-def test_a_moved_stage_gets_its_own_scheduler(healthy, tmp_path, names):
+@pytest.mark.parametrize(
+    ("stages", "names", "wanted"),
+    [
+        ([1, 0], "model optimizer scheduler", ["10", "11"]),
+        ([1, 0], "scheduler", ["refused"] * 2),
+        ([1, 0], "model meter", ["refused"] * 2),
+        ([0, 1], "model meter", ["10", "11"]),
+    ],
+)
+def test_a_stage_gets_its_values_only_if_it_asks_for_what_tells_its_place(healthy, tmp_path, stages, names, wanted):
     on_ranks(healthy, 2, save, run := secrets.token_hex(8), [0, 1], False)
-    on_ranks(healthy, 2, restore, run, [1, 0], names, tmp_path)
-    demand(outcomes(tmp_path) == ["10", "11"], f"The stages got {outcomes(tmp_path)}.")
+    on_ranks(healthy, 2, restore, run, stages, names, tmp_path)
+    assert outcomes(tmp_path) == wanted
 
 
 def restore_with_modules(store, run, modules, may_differ=(), has_masters=False):
@@ -79,10 +87,10 @@ def restore_with_modules(store, run, modules, may_differ=(), has_masters=False):
     return state["scheduler"].step_size
 
 
-@pytest.mark.parametrize("may_differ", [["scheduler"], []])
-def test_a_stage_keeps_its_values_though_it_reads_a_module_that_only_another_saved(healthy, may_differ):
+@pytest.mark.parametrize(("may_differ", "wanted"), [(["scheduler"], 11), ([], "refused")])
+def test_a_stage_that_reads_another_s_module_needs_may_differ_to_keep_its_values(healthy, may_differ, wanted):
     modules = ["first middle average", "last average"]
-    assert on_ranks(healthy, 2, restore_with_modules, secrets.token_hex(8), modules, may_differ) == [10, 11]
+    assert on_ranks(healthy, 2, restore_with_modules, secrets.token_hex(8), modules, may_differ) == [10, wanted]
 
 
 @pytest.mark.parametrize("has_masters", [False, True])
@@ -93,7 +101,7 @@ def test_a_stage_is_refused_if_it_takes_over_a_module_that_had_another_schedule(
 
 def test_stages_that_have_changed_ranks_do_not_keep_the_rank_s_schedule(healthy):
     modules = ["last average", "first middle average"]
-    assert on_ranks(healthy, 2, restore_with_modules, secrets.token_hex(8), modules) == ["refused", 10]
+    assert on_ranks(healthy, 2, restore_with_modules, secrets.token_hex(8), modules) == ["refused"] * 2
 
 
 def restore_a_schedule(store, run, saved, restored, has_optimizer):
@@ -152,28 +160,10 @@ def restore_a_lowered_rate(store, run, stages):
     return state["scheduler"].base_lrs
 
 
-@beside_a_control("stages", [0, 1], [1, 0], reason="A moved stage's rate passes for the other stage's.")
+@pytest.mark.parametrize("stages", [[0, 1], [1, 0]])
 def test_a_base_rate_that_was_lowered_to_another_stage_s_first_rate_is_not_reset(healthy, stages):
     got = on_ranks(healthy, 2, restore_a_lowered_rate, secrets.token_hex(8), stages)
-    demand(got == [[1 + stage] for stage in stages], f"The ranks got {got}.")
-
-
-def restore_a_new_attribute(store, run):
-    rank, average = dist.get_rank(), {"average": nn.Linear(2, 2)}
-    saved, state = state_of(rank, 10 + rank), state_of(rank, 99) | average
-    vars(saved["scheduler"]).update({"restarts": 3} if rank else {})
-    with Checkpointer(store, run, timeout=PATIENCE, may_differ=["meter"]) as ckpt:
-        ckpt.commit(1, saved | ({} if rank else average))
-        try:
-            ckpt.restore(state)
-        except InvalidInputError as error:
-            assert "was saved with different values" in str(error)
-            return "refused"
-    return vars(state["scheduler"]).get("restarts")
-
-
-def test_a_scheduler_does_not_come_back_without_an_attribute_that_only_its_stage_saved(healthy):
-    assert on_ranks(healthy, 2, restore_a_new_attribute, secrets.token_hex(8)) in ([None, 3], [None, "refused"])
+    assert got == [[1 + stage] for stage in stages]
 
 
 def restore_a_meter(store, run, may_differ):
@@ -188,8 +178,6 @@ def restore_a_meter(store, run, may_differ):
     return state["meter"].state["value"]
 
 
-@beside_a_control("may_differ", ["meter"], [], reason="The module counts as a layer.")
-def test_an_object_of_any_class_keeps_its_values_beside_a_module_that_only_another_stage_saved(healthy, may_differ):
-    got = on_ranks(healthy, 2, restore_a_meter, secrets.token_hex(8), may_differ)
-    assert got in ([10, 11], [10, "refused"])
-    demand(got == [10, 11], f"The stages got {got}.")
+@pytest.mark.parametrize(("may_differ", "wanted"), [(["meter"], 11), ([], "refused")])
+def test_an_object_of_any_class_needs_may_differ_beside_a_module_of_another_stage(healthy, may_differ, wanted):
+    assert on_ranks(healthy, 2, restore_a_meter, secrets.token_hex(8), may_differ) == [10, wanted]

@@ -125,7 +125,7 @@ class Pinned:
 
     def trees(self) -> list[Tree]:
         """Return one tree with the keys of all ranks, or none for a flat state or an older checkpoint."""
-        trees = self._trees(self._tree_names)
+        trees = self.trees_of_all_ranks.values()
         return [Tree.joined(trees)] if trees else []
 
     def saved(self, contents: Contents, held_names: Iterable[str]) -> Saved:
@@ -141,10 +141,15 @@ class Pinned:
             others = filter(saved.is_of_other_ranks, held_names)
             if not any(name in contents or contents.names_under(f"{name}.") for name in others):
                 return saved
-        if not (trees := [tree for tree in self._trees(self._tree_names) if tree.is_exact]):
+        if not (trees := [tree for tree in self.trees_of_all_ranks.values() if tree.is_exact]):
             outlines = [each.name for each in self._saved if each.dtype == VALUE and is_outline(each.name)]
             trees = list(trees_of_outlines(self.read_aside(outlines)))
         return Saved(contents, trees, values, is_own=False)
+
+    @cached_property
+    def trees_of_all_ranks(self) -> dict[str, Tree]:
+        """Their parts, by name."""
+        return dict(zip(self._tree_names, self._trees(self._tree_names), strict=True))
 
     def entries_of_all_ranks(self) -> list[RankEntry]:
         """In order of rank, without those whose state was flat."""
