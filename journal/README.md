@@ -31,6 +31,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [A run's leader outlasts its storage](outlasting-the-storage.md)
 - [Copies and archives](copies-and-archives.md)
 - [How an archive knows that a step descends from its latest](descent.md)
+- [An archive keeps whatever is in doubt, and gets every marked step](archives-in-doubt.md)
 - [What deletes or replaces bytes in a folder or a bucket](deleting-in-folders-and-buckets.md)
 
 ## Bytes on the nodes

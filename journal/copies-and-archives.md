@@ -1,5 +1,7 @@
 # Copies and archives
 
+[A later page](archives-in-doubt.md) has replaced the rules for which steps an archive takes and keeps.
+
 **The problem.** A run must be able to leave its store: by hand, and every hour from a running job. The copy must restore exactly as the original does, survive interruptions, and never destroy what the target has.
 For a job, the second store is slower and less reliable than the first, and must cost it nothing.
 

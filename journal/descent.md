@@ -1,5 +1,7 @@
 # How an archive knows that a step descends from its latest
 
+[An archive keeps whatever is in doubt](archives-in-doubt.md) has replaced this.
+
 **The problem.** An archive compared the run's first checkpoint. That shows a common beginning, which a backup, a copy and a fork all share. So [a stale store wiped its archive](bugs/stale-store-wipes-its-archive.md).
 
 **The rule.** An archive takes a step only if that descends from the archive's latest checkpoint, or a user has left that checkpoint by a rewind, an overwrite or an import.

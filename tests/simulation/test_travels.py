@@ -8,6 +8,7 @@ from simulation.travels import travel
 
 
 @pytest.mark.parametrize("first", [0, 10])
-def test_an_archive_takes_exactly_the_steps_that_descend_from_its_latest(first):
+def test_an_archive_takes_what_it_should_and_loses_no_other_store_s_work(first):
     seen = sum(map(travel, range(first, first + 10)), Counter())
-    assert seen.keys() == {"archived", "refused", "copied", "its store has retired the archive's latest"}
+    kinds = "archived", "archived in doubt", "refused", "copied", "its store has retired the archive's latest"
+    assert seen.keys() == set(kinds)

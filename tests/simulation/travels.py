@@ -1,7 +1,8 @@
 """One seed: a run travels between three buckets, by jobs with archives, by `copy`, and by backups that are put back.
 
 The checker has its own account of the checkpoints that have led to each store's latest, or that a rewind has left. A
-job must get into an archive if that one's latest is among them, and must otherwise change nothing there.
+job must cost an archive only steps that are among them, and none if the archive's latest is not. It must change nothing
+in such an archive if that is further. Otherwise it must get in, unless its step would replace other work.
 """
 
 import asyncio
@@ -40,6 +41,8 @@ class _Store:
         self.bucket = FakeBucket(cluster.random, f"s3://simulated/{name}")
         self.bucket.on_change = self._note
         self.had, self.backup = set(), ({}, set())
+        self.changes, self.archived = 0, {}
+        """How often its record has been written or put back, and that count of each archive after its last copy."""
 
     def access(self):
         return Storage(Patient(self.bucket.client()), 30)
@@ -55,6 +58,7 @@ class _Store:
 
     def _note(self, name, data):
         if data and "/records/" in name and not name.endswith("/origin"):
+            self.changes += 1
             self.had.update(each.identity for each in unpack_entry(data, name).run.checkpoints[-1:])
 
 
@@ -117,12 +121,23 @@ class _Travels:
         there.bucket.weather = Weather()
         for each in await there.latest() - latest_before:
             there.had = set(ancestors[each])
-        if not is_welcome:
+        after, ours = await there.checkpoints(), await here.checkpoints()
+        gone = {each.identity for each in before}.difference(each.identity for each in after)
+        assert gone <= here.had, "an archive has lost a step that the job's store has never had"
+        assert is_welcome or gone <= listed, "an archive has lost a step to a job that does not descend from its latest"
+        is_further = bool(before) and all(each.step < before[-1].step for each in ours)
+        if is_further and not is_welcome:
             self.seen["refused"] += 1
-            assert await there.checkpoints() == before, "an archive has taken a step that does not descend from its own"
+            assert after == before, "an archive has taken a step of a store that is behind it"
+        elif has_ended and is_calm and await there.latest() != await here.latest():
+            doubted = (await there.record()).doubted
+            is_taken = any(each.step == ours[-1].step and not doubted.get(each.serial, True) for each in after)
+            is_unproven = here.archived.get(there) != there.changes
+            would_replace = any(each.step == ours[-1].step and each.identity not in listed for each in before)
+            assert is_taken or (is_unproven and (is_further or would_replace)), "an archive has refused a sound step"
         elif has_ended and is_calm:
-            self.seen["archived"] += 1
-            assert await there.latest() == await here.latest(), "an archive has refused a step of its own run"
+            self.seen["archived" if is_welcome else "archived in doubt"] += 1
+            here.archived[there] = there.changes
 
     async def copy(self, here, there):
         async def command():
@@ -147,6 +162,7 @@ class _Travels:
     async def put_back(self, here, _):
         objects, had = here.backup
         here.bucket.objects, here.had = dict(objects), set(had)
+        here.changes, here.archived = here.changes + 1, {}
 
     async def _verify(self, store):
         async with store.access().connect() as router:

@@ -6,7 +6,7 @@ from run_record import Writer
 from shardline.coordinator.records import arrivals, rules
 from shardline.errors import RefusedError
 from shardline.format.records import Checkpoint, Run, Unsaved
-from shardline.protocol.copy_api import History, Offer
+from shardline.protocol.copy_api import History, Offer, Terms
 
 
 def left_with(unsaved: Unsaved) -> Run:
@@ -17,7 +17,7 @@ def left_with(unsaved: Unsaved) -> Run:
 
 def open_copy(run: Run, step: int) -> None:
     checkpoint = Checkpoint(7, step, 1, 1, 1, (), 0, original=5)
-    arrivals.open_copy(run, Offer(checkpoint, History.of(Run("run", checkpoints=[checkpoint])), "copy"), ())
+    arrivals.open_copy(run, Offer(checkpoint, History.of(Run("run", checkpoints=[checkpoint])), Terms()), ())
     assert [each.step for each in run.arrivals] == [step]
 
 

@@ -69,6 +69,9 @@ def test_a_run_stays_while_a_dead_job_s_snapshot_is_read(steps: list[int]) -> No
 def test_giving_up_the_latest_does_not_bring_back_a_step_that_a_rewind_went_past() -> None:
     train(run := Run("run"), "job", 1, 2, 3)
     rules.rewind(run, 2, overwrite=False)
+    with pytest.raises(RefusedError, match=r"gone past step 3 .* First `shardline rewind`"):
+        rules.remove_checkpoints(run, [2], gives_up=True)
+    rules.rewind(run, 1, overwrite=False)
     rules.remove_checkpoints(run, [2], gives_up=True)
     assert [each.step for each in run.checkpoints] == [3, 1]
 

@@ -3,8 +3,7 @@
 The agent that the leader names as the archivist decides when to copy, pins the checkpoint, and speaks to the archive's
 catalog. Every agent takes pieces from the leader, and copies them itself.
 
-After a copy of the latest commit come the earlier steps that the store keeps or spares, if the archive has them
-unmarked or as an older try. No others are copied, since they would take the room of later commits.
+After a copy of the latest commit come the steps that the store keeps or spares, and that the archive lacks.
 """
 
 import asyncio
@@ -20,6 +19,7 @@ from shardline.copying.archive import Archive, Insisting
 from shardline.copying.checkpoint import CheckpointCopy, End
 from shardline.copying.segments import SegmentCopier
 from shardline.errors import (
+    DataLossError,
     InvalidInputError,
     NotFoundError,
     RefusedError,
@@ -31,9 +31,9 @@ from shardline.format.records import Checkpoint
 from shardline.limits import VANISHED_SECONDS
 from shardline.objects.address import is_folder
 from shardline.protocol import archive_api as api
-from shardline.protocol.agent_api import ArchiveSettings
+from shardline.protocol.agent_api import ArchiveChecked, ArchiveSettings
 from shardline.protocol.coordinator_api import ArchiveView, LaunchId, NodeSet
-from shardline.protocol.copy_api import Copied, GetHistory, History, Purpose
+from shardline.protocol.copy_api import Copied, GetHistory, History, Terms
 from shardline.protocol.messages import Done, as_shardline_error
 from shardline.rpc.agentless import while_pinned
 from shardline.runtime import clock
@@ -63,7 +63,7 @@ class Archiver:
         self._leader = Insisting(context.leader, _LEADER_SECONDS)
         self._open = partial(context.open_archive, settings)
         self._view: ArchiveView | None = None
-        self._is_fenced = self._is_prepared = self._has_overwritten = False
+        self._is_fenced = self._is_prepared = self._is_final = False
         self._archived = self._settled = self._helped_round = 0
         self._due_at = self._busy_at = self._failed_at = -math.inf
         self._tried_earlier: set[int] = set()
@@ -72,7 +72,7 @@ class Archiver:
         self._job: CheckpointCopy | None = None
         self._trying: asyncio.Task[int] | None = None
         self._helping: asyncio.Task[Any] | None = None
-        self._checking: asyncio.Task[bool] | None = None
+        self._checking: asyncio.Task[ArchiveChecked] | None = None
         self._changed, self._background = Notifier(), TaskScope()
         self._leading = self._background.keep_running(self._lead)
 
@@ -104,25 +104,32 @@ class Archiver:
         has_work = self.lacks_earlier or not self.is_settled
         return has_work and clock.now() - max(workers_left_at, self._busy_at) < _STAY_SECONDS
 
-    async def check(self) -> bool:
-        """Raise unless the archive can be used, and return whether it is behind. Calls that overlap share a check."""
+    async def check(self) -> ArchiveChecked:
+        """Raise unless the archive can be used. Calls that overlap share a check."""
         if not self._checking or self._checking.done():
             self._checking = asyncio.create_task(self._check())
         return await asyncio.shield(self._checking)
 
-    async def await_earlier(self) -> str:
-        """Return what went wrong. This asks the leader, since this host's view may be from before a `keep`."""
+    async def await_earlier(self, still_waiting: Callable[[ShardlineError], None]) -> None:
+        """Return once the archive has been read, and lacks nothing. This host's view may be from before a `keep`."""
 
         def is_news(wish: int) -> bool:
             return not self._view or self._view.earlier != wish
 
+        is_retry = False
         while self._view and self._archived and not self._is_fenced:
             wish = self._view.earlier
-            news = await self._leader.call(api.AskEarlier(self._launch), api.EarlierNews)
-            if not news.is_owed:
-                return news.trouble
-            await self._changed.until(partial(is_news, wish), _LOOK_SECONDS)
-        return ""
+            news = await self._leader.call(api.AskEarlier(self._launch, is_retry), api.EarlierNews)
+            if trouble := news.trouble or self.trouble:
+                still_waiting(UnavailableError(trouble))
+            if is_retry := not news.is_owed:
+                if not news.trouble:
+                    return
+                if news.is_final:
+                    raise RefusedError(news.trouble)
+                await asyncio.sleep(_AWAITED_PAUSE_SECONDS)
+            else:
+                await self._changed.until(partial(is_news, wish), _LOOK_SECONDS)
 
     def follow(self, view: ArchiveView | None, is_fenced: bool) -> None:
         if view and (view.round or not self._view or view.latest != self._view.latest):
@@ -130,7 +137,6 @@ class Archiver:
         self._view, self._is_fenced = view, is_fenced
         if view:
             self._take_outcome(view)
-            self._has_overwritten |= view.has_overwritten
             is_free = not self._helping or self._helping.done()
             if view.round not in (0, self._helped_round) and view.archivist != self._agent and is_free:
                 self._helped_round, self._helping = view.round, self._background.spawn(self._help(view.round))
@@ -141,24 +147,19 @@ class Archiver:
         for task in filter(None, (self._leading, self._trying, self._helping, self._checking)):
             task.cancel()
 
-    async def _check(self) -> bool:
+    async def _check(self) -> ArchiveChecked:
         run = self._launch.run
         with contextlib.closing(self._open()) as archive:
             await self._prepare(archive)
             async with archive.connect() as leader:
                 theirs = await leader.call(GetHistory(run, will_write=True), History)
         ours = await self._leader.call(GetHistory(run), History)
-        if self.settings.overwrite and not ours.continues(theirs):  # only a job that saves replaces the archive's run
-            return False
-        if not theirs.latest:
-            return ours.latest is not None
-        if not (ours.continues(theirs) or ours.is_ahead_of_older(theirs)):
-            step = theirs.latest.step
-            raise InvalidInputError(
-                f"It has run {run!r} at step {step}, which this store's run does not continue. {ours.advice(step)}"
-            )
-        is_behind = ours.latest is not None and ours.latest.identity != theirs.latest.identity
-        return is_behind or bool(ours.lacking_in(theirs))
+        if reason := ours.why_behind(theirs):
+            if self.settings.overwrite:  # only a job that saves takes the archive's run over
+                return ArchiveChecked(False, ours.doubt_about(theirs))
+            raise InvalidInputError(reason)
+        is_behind = bool(ours.latest and (not theirs.latest or ours.latest.identity != theirs.latest.identity))
+        return ArchiveChecked(is_behind or bool(ours.lacking_in(theirs)), ours.doubt_about(theirs))
 
     async def _prepare(self, archive: Archive) -> None:
         """Only once, since a folder that goes missing later is more likely unmounted than meant to be made anew.
@@ -211,11 +212,13 @@ class Archiver:
         tried = len(self._tried_earlier)
         _, cause = await self._try(self._copy_earlier, 0)
         if cause:
-            self._earlier_news = f"The archive at {self.settings.store} has not taken a kept or spared step. {cause}"
+            self._earlier_news = f"The archive at {self.settings.store} may lack a step that it should have. {cause}"
+            self._is_final = isinstance(cause, RefusedError | DataLossError)
             log.warning("Run %r: %s", self._launch.run, self._earlier_news)
         # One step that fails must not bar the others. If the archive is down, the next try fails before it picks one.
         is_finished = not self._is_urgent() and (len(self._tried_earlier) == tried or isinstance(cause, StorageError))
-        report = api.ReportEarlier(self._launch, self._agent, wish if is_finished else 0, self._earlier_news)
+        news = wish if is_finished else 0, self._earlier_news, self._is_final
+        report = api.ReportEarlier(self._launch, self._agent, *news)
         with contextlib.suppress(ShardlineError):  # the wish then stays
             await self._leader.call(report, Done)
         if is_finished or self._is_urgent():
@@ -261,36 +264,44 @@ class Archiver:
         trouble = news and f"The archive at {self.settings.store} {news}"
         if trouble:
             log.warning("Run %r: %s", self._launch.run, trouble)
-        report = api.ReportArchive(self._launch, self._agent, identity, trouble, is_refusal, self._has_overwritten)
+        report = api.ReportArchive(self._launch, self._agent, identity, trouble, is_refusal)
         with contextlib.suppress(ShardlineError):  # the next try reports again
             await self._leader.call(report, Done)
 
     async def _copy_latest(self) -> int:
-        """The trainer's next commit may release the step that the pinned one names as its best, so this asks first."""
-
-        async def copy(checkpoint: Checkpoint) -> int:
-            async with self._target() as target:
-                await self._copy(target, purpose := self._purpose(), before, checkpoint)
-                self._has_overwritten |= purpose == "overwrite"
-            return checkpoint.identity
-
-        before = await self._leader.call(GetHistory(self._launch.run), History)
-        return await while_pinned(self._leader, self._launch.run, None, copy)
+        async with self._target() as target:
+            return await self._offer(target, await target.leader.call(GetHistory(self._launch.run), History), None)
 
     async def _copy_earlier(self) -> int:
         async with self._target() as target:
             ours = await self._leader.call(request := GetHistory(self._launch.run), History)
-            lacking = ours.lacking_in(theirs := await target.leader.call(request, History))
+            theirs = await target.leader.call(request, History)
+            lacking: dict[int, int | None] = {**ours.lacking_in(theirs)}
+            if ours.latest and ours.latest.identity == self._archived and self._archived not in theirs.steps:
+                lacking = {self._archived: None}  # the archive has been put back
             if untried := [each for each in lacking.items() if each[0] not in self._tried_earlier]:
                 identity, step = untried[-1]
                 self._tried_earlier.add(identity)
-                with contextlib.suppress(NotFoundError):  # it has been released meanwhile
-                    await while_pinned(
-                        self._leader, self._launch.run, step, partial(self._copy, target, "earlier", None)
-                    )
-            elif missed := ours.missed_by(theirs):
-                self._earlier_news = f"{self._earlier_news} It has gone past kept steps {missed} without them.".lstrip()
+                try:
+                    await self._offer(target, theirs, step)
+                except NotFoundError:
+                    if identity in (await self._leader.call(request, History)).steps:  # or else it has been released
+                        raise
         return 0
+
+    async def _offer(self, target: End, theirs: History, step: int | None) -> int:
+        """Copy that step, or else the latest, and return its identity. A job that has saved nothing overwrites nothing.
+
+        The trainer's next commit may release the step that the pinned one names as its best, so this asks first.
+        """
+        run, overwrite = self._launch.run, bool(self.settings.overwrite and self._view and self._view.is_writer)
+        terms = Terms("archive" if step is None else "earlier", clock.new_id() or 1, theirs.last_offer, overwrite)
+        await self._leader.call(api.NoteOffer(self._launch, self._agent, terms.id, terms.seen), Done)
+        before = await self._leader.call(GetHistory(run), History)
+        identity = await while_pinned(self._leader, run, step, partial(self._copy, target, terms, before))
+        if doubt := before.doubt_about(theirs):
+            log.warning("Run %r: %s", run, doubt)
+        return identity
 
     @contextlib.asynccontextmanager
     async def _target(self) -> AsyncIterator[End]:
@@ -299,16 +310,11 @@ class Archiver:
             async with archive.connect() as leader:
                 yield End(leader, archive.tier)
 
-    async def _copy(self, target: End, purpose: Purpose, before: History | None, checkpoint: Checkpoint) -> None:
+    async def _copy(self, target: End, terms: Terms, before: History, checkpoint: Checkpoint) -> int:
         self._job = job = CheckpointCopy(End(self._leader, self._tier), target, self._launch.run, checkpoint)
-        await job.run(purpose, partial(self._share_out, job), _NOTE_SECONDS, before)
+        await job.run(terms, partial(self._share_out, job), _NOTE_SECONDS, before)
         log.info("Run %r has step %d in its archive", self._launch.run, checkpoint.step)
-
-    def _purpose(self) -> Purpose:
-        """A job that has saved nothing replaces nothing."""
-        if not (self.settings.overwrite and self._view and self._view.is_writer):
-            return "archive"
-        return "overwrite_steps" if self._has_overwritten else "overwrite"
+        return checkpoint.identity
 
     async def _share_out(self, job: CheckpointCopy) -> None:
         """Even a copy that lacks nothing has a round, since that shows that the launch is not fenced."""

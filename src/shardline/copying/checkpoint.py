@@ -26,7 +26,7 @@ from shardline.protocol.copy_api import (
     Offer,
     OpenCopy,
     Piece,
-    Purpose,
+    Terms,
 )
 from shardline.protocol.restore_api import Locate, Placements
 from shardline.rpc.agentless import while_pinned
@@ -67,7 +67,7 @@ class CheckpointCopy:
         return SegmentCopier(source.leader, source.tier.reader, *saves, lambda: self.state.nodes, advance)
 
     async def run(
-        self, purpose: Purpose, fill: Callable[[], Awaitable[None]], note_seconds: float, before: History | None = None
+        self, terms: Terms, fill: Callable[[], Awaitable[None]], note_seconds: float, before: History | None = None
     ) -> None:
         """Return once the target has it. `fill` must see to it that all of `lacking` is in `copied`.
 
@@ -78,15 +78,13 @@ class CheckpointCopy:
         """
         run = self.source_save.run
         history = await self._source.leader.call(GetHistory(run), History)
-        if purpose != "earlier":
-            history = history.up_to(self._checkpoint)
-        offer = Offer(self._checkpoint, history.with_earlier(before) if before else history, purpose)
+        offer = Offer(self._checkpoint, history.with_spared_of(before) if before else history, terms)
         await self._ask(OpenCopy(run, offer))
         self.target_save, self.was_there = SaveId(run, self.state.serial), self.state.is_committed
         if self.was_there:
-            return await self._require_sound() if purpose == "copy" else None
+            return await self._require_sound() if terms.purpose == "copy" else None
         self.copied, self._noted = dict(self.state.copied), set(self.state.copied)
-        if purpose == "copy":
+        if terms.purpose == "copy":
             await run_all(map(self._drop_if_damaged, list(self.copied)), _CHECKS_AT_ONCE)
         manifest = await _read_manifest(self._source, self.source_save)
         pieces = pieces_of(manifest)

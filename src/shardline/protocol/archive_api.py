@@ -62,6 +62,15 @@ class Share(Message):
     nodes: NodeSet | None = None
 
 
+class NoteOffer(Message):
+    """From the archivist, before it pins a step. The fields are those of `Terms`. Answered by `Done`."""
+
+    launch: LaunchId
+    agent: int
+    id: Natural
+    seen: Natural
+
+
 class ReportArchive(Message):
     """From the archivist. Answered by `Done`."""
 
@@ -71,7 +80,6 @@ class ReportArchive(Message):
     """That of the checkpoint whose try has ended, or 0 if the try goes on."""
     trouble: str
     is_refusal: bool = False
-    has_overwritten: bool = False
 
 
 class ReportEarlier(Message):
@@ -82,18 +90,22 @@ class ReportEarlier(Message):
     finished: int
     """The `ArchiveView.earlier` for which no step is left to try, or 0."""
     trouble: str
+    is_final: bool = False
+    """Whether another try would not help."""
 
 
 class AskEarlier(Message):
     """From a host whose worker closes. Answered by `EarlierNews`."""
 
     launch: LaunchId
+    is_retry: bool = False
 
 
 class EarlierNews(Message):
     is_owed: bool
     """Whether the archivist still has kept or spared steps to try."""
     trouble: str
+    is_final: bool
 
 
-Request = BeginRound | FollowRound | TakeShare | ReportArchive | ReportEarlier | AskEarlier
+Request = BeginRound | FollowRound | TakeShare | NoteOffer | ReportArchive | ReportEarlier | AskEarlier

@@ -8,6 +8,7 @@ from shardline.limits import CONTROL_SECONDS
 from shardline.objects.address import has_servers
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
+from shardline.protocol.query_api import Steps
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import TARGET_TOKEN_VARIABLE, StoreAddress, check_store, token_from_environment
 from shardline.rpc.host_token import access_variables, refusal_to_write
@@ -27,22 +28,26 @@ def settings_of(archive: StoreAddress, store: str, every: float, overwrite: bool
     return api.ArchiveSettings(address, every, overwrite, token, access_variables(address))
 
 
-def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool:
-    """Return whether it is known to be behind. An archive that is down must not keep a job from restarting."""
+def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool | None:
+    """Return whether it is behind, or None if it is down. That must not keep a job from restarting."""
     try:
         _require_own_right(settings.store, link.run, min(timeout, _CHECK_SECONDS))
-        return link.ask_for(api.CheckArchive, api.ArchiveChecked, min(timeout, _CHECK_SECONDS)).is_behind
+        checked = link.ask_for(api.CheckArchive, api.ArchiveChecked, min(timeout, _CHECK_SECONDS))
     except UnavailableError as error:
         log.warning("The archive at %s does not answer, or is full. The job goes on. %s", settings.store, error)
-        return False
+        return None
     except ShardlineError as error:
         raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None
+    if checked.warning and link.protocol.member.rank == 0:
+        log.warning("The archive at %s keeps more than retention would. %s", settings.store, checked.warning)
+    return checked.is_behind
 
 
 def await_archive_if_behind(link: AgentClient, settings: api.ArchiveSettings, seconds: float) -> NotSavedError | None:
     """For a job that has only resumed. As it started, the archive may have been down, or a rescue unfinished."""
     try:
-        is_behind = check_archive(link, settings, seconds)
+        if (is_behind := check_archive(link, settings, seconds)) is None:
+            is_behind = bool(link.ask_for(api.AskSteps, Steps, seconds).steps)
     except ShardlineError as error:
         log.warning("%s", error)
         return None
@@ -74,6 +79,5 @@ def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: flo
     try:
         link.ask_for(api.AwaitEarlierSteps, Done, max(deadline - clock.now(), CONTROL_SECONDS))
     except ShardlineError as error:
-        advice = f"`shardline copy {link.run} --step STEP --to {settings.store}` copies one."
-        log.warning("The archive has the last commit, but not all kept and spared steps. %s %s", error, advice)
+        return NotSavedError(f"The job ends before its last commit and all kept and spared steps are archived. {error}")
     return None

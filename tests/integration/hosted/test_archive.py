@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 from harness import eventually, tensor_of
 from hosted import Hosted
-from open_bugs import beside_a_control, demand, open_bug
+from open_bugs import beside_a_control, demand
 
 from integration.save.test_snapshots import snapshot
 from shardline import Admin
@@ -58,10 +58,7 @@ def test_a_restart_with_nothing_left_to_train_brings_the_archive_up_to_date(fold
     assert steps_in(archive) == [1, 2]
 
 
-STAYS_SILENT = pytest.param("no answer to close either", marks=open_bug("`close` only warns if its check fails."))
-
-
-@pytest.mark.parametrize("trouble", ["none", "no answer", STAYS_SILENT, "overwrite"])
+@pytest.mark.parametrize("trouble", ["none", "no answer", "no answer to close either", "overwrite"])
 def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_path, monkeypatch, trouble):
     def ask_in_vain(link, question, *arguments):
         if question is CheckArchive:
@@ -79,7 +76,7 @@ def test_such_a_restart_does_so_whatever_its_constructor_has_found(folder, tmp_p
         if trouble == "no answer":
             monkeypatch.setattr(AgentClient, "ask_for", ask_for)
         assert job.restore_tensor(tensor_of(2))[0] == 2
-    demand(steps_in(archive)[-1] == 2, "the job has closed cleanly, and the archive lacks its last step")
+    assert steps_in(archive)[-1] == 2
 
 
 def test_such_a_restart_replaces_no_kept_step_even_with_overwrite(folder, tmp_path):
@@ -98,14 +95,27 @@ def test_such_a_restart_replaces_no_kept_step_even_with_overwrite(folder, tmp_pa
     assert np.array_equal(restored, tensor_of(1))
 
 
-def test_close_names_the_kept_steps_that_the_archive_has_missed(folder, tmp_path, caplog):
+def test_a_new_archive_gets_the_steps_that_were_kept_before_it(folder, tmp_path):
     with folder.launch("run", 1, hosts=1) as job:
         job.commit(1)
         job.ranks[0].keep(1)
         job.commit(2)
     with folder.launch("run", 1, hosts=1, archive=tmp_path / "archive") as job:
         job.commit(3)
-    assert "gone past kept steps [1]" in caplog.text
+    assert steps_in(tmp_path / "archive") == [1, 3]
+
+
+def test_close_raises_if_a_kept_step_cannot_be_archived(folder, tmp_path):
+    with folder.launch("run", 1, hosts=1) as job:
+        job.commit(1)
+        job.ranks[0].keep(1)
+        job.commit(2)
+    shutil.rmtree(Path(folder.store, "run", "saves", str(Admin(folder.store).find("run", 1).serial)))
+    with folder.launch("run", 1, hosts=1, archive=tmp_path / "archive", save_deadline=3600) as job:
+        job.commit(3)
+        with pytest.raises(NotSavedError, match="all kept and spared steps"):
+            job.ranks[0].close()
+    assert steps_in(tmp_path / "archive") == [3]
 
 
 def test_such_a_restart_also_brings_a_step_that_was_committed_after_its_constructor(folder, tmp_path):
@@ -264,7 +274,7 @@ def test_an_archive_spares_what_the_trainer_spares_until_that_is_released(folder
         assert commit(6, 7) == [3, 4, 7]  # The new store never had step 3, so nobody has released it.
 
 
-@beside_a_control("has_older_try", True, False, reason="Its copy could take the room that a later commit needs.")
+@pytest.mark.parametrize("has_older_try", [True, False])
 @pytest.mark.parametrize("mark", ["spared", "kept", "kept after the last copy"])
 def test_an_archive_gets_a_best_step_that_fell_between_two_copies(folder, tmp_path, mark, has_older_try):
     with Hosted(tmp_path / "archive", tmp_path / "archive-logs") as archive:
@@ -280,7 +290,6 @@ def test_an_archive_gets_a_best_step_that_fell_between_two_copies(folder, tmp_pa
             Admin(folder.store).keep("run", 2)
             with folder.launch("run", 2, archive=archive.store) as job:
                 assert job.restore_tensor(tensor_of(4))[0] == 4
-        demand(2 in steps_in(archive.store), "the archive lacks the best step")
         assert steps_in(archive.store) == sorted({first, 2, 4})
         for step in 5, 6:
             with folder.launch("run", 1, hosts=1, archive=archive.store) as job:
@@ -329,7 +338,7 @@ def test_close_does_not_wait_for_an_archive_that_refuses_the_step(folder, tmp_pa
         with Hosted(tmp_path / "archive", tmp_path / "logs") as archive, archive.launch("run", 1, hosts=1) as rival:
             rival.commit(5)
         job.commit(1)
-        with pytest.raises(NotSavedError, match="does not descend") as raised:
+        with pytest.raises(NotSavedError, match="does not continue") as raised:
             job.ranks[0].close()
         assert "finishes the copy" not in str(raised.value)
 
@@ -363,11 +372,11 @@ def test_a_restarted_agent_does_not_make_the_archive_anew(folder, tmp_path, capl
     assert steps_in(archive) == [1]
 
 
-def test_a_job_does_not_overwrite_the_archive_again_after_a_rewind_and_its_agent_s_restart(folder, tmp_path):
+def test_a_job_with_overwrite_does_not_cost_the_archive_its_own_work(folder, tmp_path):
     archive = tmp_path / "archive"
     with folder.launch("run", 1, hosts=1, archive=archive, overwrite=True) as job:
         job.commit(1)
-        eventually(lambda: any(each.has_overwritten_archive for each in folder.entry("run").run.launches))
+        eventually(lambda: steps_in(archive) == [1])
         job.commit(2)
         with Hosted(archive, tmp_path / "logs") as second, second.launch("run", 1, hosts=1) as successor:
             successor.restore_tensor(tensor_of(1))
@@ -375,6 +384,4 @@ def test_a_job_does_not_overwrite_the_archive_again_after_a_rewind_and_its_agent
         job.ranks[0].restore({"w": tensor_of(0)}, 1, rewind=True)
         job.commit(3)
         folder.stop_agents()
-        with pytest.raises(NotSavedError, match="does not descend"):
-            job.ranks[0].close()
-    assert steps_in(archive) == [1, 20]
+    assert steps_in(archive) == [1, 20, 3] and "doubt" in Admin(archive).checkpoints("run")[1].reasons

@@ -11,7 +11,7 @@ from unittest import mock
 
 import psutil
 import pytest
-from commands import serving
+from commands import serving, shardline
 from harness import PATIENCE, eventually, tensor_of
 from hosted import Hosted
 from open_bugs import beside_a_control, demand, open_bug
@@ -21,14 +21,14 @@ from integration.admin.test_monitoring import scrape
 from integration.hosted.test_archive import steps_in
 from integration.save.test_service_agent import until_it_has_the_host
 from shardline import Admin
-from shardline.errors import AuthenticationError, NotSavedError
+from shardline.errors import AuthenticationError
 from shardline.local.ports import HOST, Ports
 from shardline.protocol.agent_api import AwaitArchive
 from shardline.protocol.messages import Done
 
 
 def close_after_a_put_back(folder, tmp_path, backed_up, lost, last):
-    """The job commits all these steps. Return the archive's latest step, and whether `close` has raised."""
+    """The job commits all these steps. Return those of the archive."""
     store, archive, backup = Path(folder.store), tmp_path / "archive", tmp_path / "backup"
 
     def commit_and_archive(steps):
@@ -48,26 +48,13 @@ def close_after_a_put_back(folder, tmp_path, backed_up, lost, last):
         store.rename(tmp_path / "gone")
         backup.rename(store)
         job.commit(last)
-        try:
-            job.close()
-        except NotSavedError as error:
-            assert "does not descend" in str(error)
-            return steps_in(archive)[-1], True
-    return steps_in(archive)[-1], False
+    return steps_in(archive)
 
 
-@beside_a_control("backed_up", [1], [], reason="Nothing in the backup has the id of the job's line.")
-def test_a_job_goes_on_archiving_however_far_its_store_is_put_back(folder, tmp_path, backed_up):
-    latest, has_raised = close_after_a_put_back(folder, tmp_path, backed_up, [2, 3], 4)
-    assert has_raised == (latest != 4)
-    demand(latest == 4, "the archive has refused step 4")
-
-
-@pytest.mark.parametrize("lost", [[1, 2], [1]])
-def test_close_raises_if_the_archive_lacks_the_last_commit_after_a_put_back(folder, tmp_path, lost):
-    """With one lost step, step 3 gets the serial of the step that the agent has archived last."""
-    latest, has_raised = close_after_a_put_back(folder, tmp_path, [], lost, 3)
-    assert latest == 3 or has_raised, f"`close` has returned, and the archive is at step {latest}"
+@pytest.mark.parametrize(("backed_up", "lost"), [([1], [2, 3]), ([], [2, 3]), ([], [1, 2]), ([], [1])])
+def test_a_job_goes_on_archiving_however_far_its_store_is_put_back(folder, tmp_path, backed_up, lost):
+    """With one lost step, the last gets the serial of the step that the agent has archived before."""
+    assert close_after_a_put_back(folder, tmp_path, backed_up, lost, 4) == [*backed_up, *lost, 4]
 
 
 @beside_a_control("is_abandoned", False, True, reason="Nothing ends a copy but its repeat, four newer ones or `rm`.")
@@ -92,7 +79,7 @@ def test_a_copy_that_nobody_can_finish_gives_its_space_back(folder, tmp_path, is
         assert job.restore_tensor(tensor_of(3))[0] == 3
         for step in 4, 5, 6:
             job.commit(step)
-        eventually(lambda: target.steps("run") == [4, 5, 6])
+        shardline(target, "rm", "run", *target.steps("run")[:-3])
         demand(not target.entry("run").run.arrivals, "the target still keeps the pieces of step 1")
         eventually(lambda: not any(of_step_1.glob("*")))
 

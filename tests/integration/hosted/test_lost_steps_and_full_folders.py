@@ -14,7 +14,7 @@ from integration.hosted.test_archive import steps_in
 from integration.hosted.test_full_for_a_while import taking_no_proof
 from integration.save.test_snapshots import snapshot
 from shardline import Admin
-from shardline.errors import StorageError, UnavailableError
+from shardline.errors import RefusedError, StorageError, UnavailableError
 from shardline.objects.folder import _Unfinished
 
 
@@ -43,11 +43,12 @@ def test_the_archive_keeps_the_only_copy_of_a_kept_step_that_is_given_up(folder,
     train(30)
     assert steps_in(archive) == [10, 20, 30]
     Admin(archive).keep("run", 10, undo=True)
+    Admin(archive).remove("run", [10, 20])
     train(40)
     assert steps_in(archive) == [30, 40]
 
 
-@beside_a_control("first", [20, 30], [20], reason="A copy below the latest counts as a step that was rewound past.")
+@pytest.mark.parametrize("first", [[20, 30], [20]])
 def test_a_run_goes_on_from_a_step_that_was_fetched_back(folder, tmp_path, first):
     admin, backup = Admin(folder.store), tmp_path / "backup"
     with folder.launch("run", 1, hosts=1) as job:
@@ -59,9 +60,12 @@ def test_a_run_goes_on_from_a_step_that_was_fetched_back(folder, tmp_path, first
     admin.remove("run", first, lost=True)
     Admin(backup).copy("run", to=folder.store)
     if 30 not in first:
+        with pytest.raises(RefusedError, match="First `shardline rewind`"):
+            admin.remove("run", [30], lost=True)
+        admin.rewind("run", 20)
         admin.remove("run", [30], lost=True)
     folder.assert_restores("run", 20, named=True)
-    demand(admin.find("run").step == 20, "A job resumes from an earlier step than the newest that is intact.")
+    assert admin.find("run").step == 20
 
 
 @beside_a_control("is_full", False, True, reason="A verb that cannot write its proof takes the leader for silent.")

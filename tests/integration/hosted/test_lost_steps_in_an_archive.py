@@ -66,7 +66,7 @@ def test_the_rewind_that_rm_advises_costs_the_archive_nothing(folder, archive):
     Admin(archive).copy("run", to=folder.store)
     folder.assert_restores("run", 20)
     restart(folder, archive)
-    assert steps_in(archive) == [20, 21]
+    assert steps_in(archive) == [10, 20, 21]
 
 
 @pytest.mark.parametrize("is_given_up", [True, False])

@@ -1,4 +1,4 @@
-"""A store does not tell its archive which mark a lost step had. These are open bugs."""
+"""A new save replaces the archive's copy of a lost step unless that was kept."""
 
 import contextlib
 import shutil
@@ -6,12 +6,9 @@ from pathlib import Path
 
 import pytest
 from harness import tensor_of
-from open_bugs import beside_a_control, demand
 
 from shardline import Admin
 from shardline.errors import NotSavedError
-
-PAGE = "journal/bugs/an-archive-guesses-the-mark-of-a-lost-step.md"
 
 
 def train(folder, archive, step, spares=False, **options):
@@ -36,7 +33,7 @@ def is_replaced_after_its_loss(folder, archive):
 
 
 @pytest.mark.parametrize("mark", [{"spares": True}, {"keep_every": 20}], ids=["spared", "periodic"])
-@beside_a_control("is_early", True, False, reason=PAGE)
+@pytest.mark.parametrize("is_early", [True, False])
 def test_a_keep_protects_a_lost_step_that_has_a_weaker_mark(folder, tmp_path, mark, is_early):
     train(folder, archive := tmp_path / "archive", 10)
     train(folder, archive, 20, **mark)
@@ -44,10 +41,10 @@ def test_a_keep_protects_a_lost_step_that_has_a_weaker_mark(folder, tmp_path, ma
         Admin(folder.store).keep("run", 20)
     train(folder, archive, 30)
     Admin(folder.store).keep("run", 20)
-    demand(not is_replaced_after_its_loss(folder, archive), "The archive has replaced the step that was kept.")
+    assert not is_replaced_after_its_loss(folder, archive), "The archive has replaced the step that was kept."
 
 
-@beside_a_control("is_early", True, False, reason=PAGE)
+@pytest.mark.parametrize("is_early", [True, False])
 def test_a_lost_step_that_was_only_spared_may_be_saved_again(folder, tmp_path, is_early):
     train(folder, archive := tmp_path / "archive", 10)
     train(folder, archive, 20, spares=is_early)
@@ -55,4 +52,4 @@ def test_a_lost_step_that_was_only_spared_may_be_saved_again(folder, tmp_path, i
     with folder.launch("run", 1, hosts=1) as job:
         job.restore_tensor(tensor_of(0))
         job.each(lambda each: each.spare(20))
-    demand(is_replaced_after_its_loss(folder, archive), "The archive refuses the save, as if the step were kept.")
+    assert is_replaced_after_its_loss(folder, archive), "The archive refuses the save, as if the step were kept."

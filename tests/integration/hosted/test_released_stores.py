@@ -85,5 +85,5 @@ def test_a_store_of_format_7_goes_on_with_its_archive_and_its_marks(tmp_path, re
         assert go_on(store, "run", [1, 3, 4, 7, 8], [9, 10], archive=archive) == [1, 3, 4, 9, 10]
     with Hosted(archive, tmp_path / "archive-logs") as second:
         steps = second.steps("run")
-        assert {1, 2, 3, 10} <= set(steps)
+        assert set(steps) - {9} == {1, 2, 3, 4, 5, 8, 10}  # whether it gets step 9 depends on the timing
         assert go_on(second, "run", steps, [11])[-1] == 11

@@ -51,7 +51,7 @@ FOR_JOBS = {
         "CheckImport",
         # A job with an archive copies its own checkpoints.
         "GetHistory", "LocateManifest", "OpenCopy", "CommitCopy", "NoteCopy",
-        "AskEarlier", "BeginRound", "FollowRound", "ReportArchive", "ReportEarlier", "TakeShare",
+        "AskEarlier", "BeginRound", "FollowRound", "NoteOffer", "ReportArchive", "ReportEarlier", "TakeShare",
     },
     "node": {"PutFragment", "GetRecords", "Inspect", "Ping"},
     "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror", "HasWork", "PassOn", "WhoCombines"},

@@ -221,7 +221,7 @@ def test_it_takes_nothing_more_from_the_first_store_once_a_job_has_gone_on_in_it
         rules.add_checkpoint(draft.run, own, rules.Intent())
         assert (await log.append(entry, draft))[0]
         await story.until(lambda: troubles(story), 60, "the refusal")
-        assert "another run" in troubles(story)[0]
+        assert "does not continue" in troubles(story)[0]
         assert [each.step for each in (await archive.run()).checkpoints] == [1, 7]
 
     on_a_bucket.tell(script)
@@ -310,9 +310,9 @@ def test_the_last_commit_does_not_wait_for_the_copy_of_an_earlier_step(monkeypat
         await archive.until_has(6, 20)
         assert copies_begun[3:6] == [5, 2, 6]
 
-    async def noted(archiver, target, purpose, before, checkpoint, copy=Archiver._copy):
+    async def noted(archiver, target, terms, before, checkpoint, copy=Archiver._copy):
         copies_begun.append(checkpoint.step)
-        await copy(archiver, target, purpose, before, checkpoint)
+        return await copy(archiver, target, terms, before, checkpoint)
 
     copies_begun = []
     monkeypatch.setattr(Archiver, "_copy", noted)
@@ -337,10 +337,10 @@ def test_an_earlier_step_that_is_out_of_reach_does_not_bar_a_lower_one(monkeypat
         await asyncio.sleep(40)
         assert (await archive.run()).kept_steps == [2]
 
-    async def unless_third(archiver, target, purpose, before, checkpoint, copy=Archiver._copy):
-        if purpose == "earlier" and checkpoint.step == 3:
+    async def unless_third(archiver, target, terms, before, checkpoint, copy=Archiver._copy):
+        if terms.purpose == "earlier" and checkpoint.step == 3:
             raise UnavailableError("A node that has a fragment is down.")
-        await copy(archiver, target, purpose, before, checkpoint)
+        return await copy(archiver, target, terms, before, checkpoint)
 
     monkeypatch.setattr(Archiver, "_copy", unless_third)
     stories.tell(script, Shape(domains=3))
@@ -355,7 +355,7 @@ def test_a_closing_host_waits_for_a_keep_that_its_view_does_not_show_yet(monkeyp
         archiver, process = followed[-1]
         await call(story.cluster, Keep(RUN, 2, True), Done)
         assert not archiver.lacks_earlier
-        assert await process.spawn(archiver.await_earlier()) == ""
+        await process.spawn(archiver.await_earlier(lambda _: None))
         assert (await archive.run()).kept_steps == [2]
 
     def follow_late(archiver, view, is_fenced, follow=Archiver.follow):
@@ -365,3 +365,42 @@ def test_a_closing_host_waits_for_a_keep_that_its_view_does_not_show_yet(monkeyp
     followed = []
     monkeypatch.setattr(Archiver, "follow", follow_late)
     stories.tell(script, Shape(domains=3))
+
+
+def test_a_closing_host_outlasts_an_outage_that_meets_a_kept_step(monkeypatch):
+    async def script(story):
+        archive = await with_older_tries(story, monkeypatch, [], every=3600)
+        story.job(*saves(1, 1), Action("save", 900), keep_last=99)
+        await archive.until_has(5, 60)
+        await asyncio.sleep(5)
+        archiver, process = followed[-1]
+        archive.bucket.weather = DEAD
+        await call(story.cluster, Keep(RUN, 4, True), Done)
+        closing = process.spawn(archiver.await_earlier(troubles.append))
+        await asyncio.sleep(100)
+        assert troubles and not closing.done()
+        archive.bucket.weather = Weather()
+        await asyncio.wait_for(closing, 60)
+        assert (await archive.run()).kept_steps == [4]
+
+    def note(archiver, *news, follow=Archiver.follow):
+        followed.append((archiver, clock.CURRENT.get()))
+        follow(archiver, *news)
+
+    followed, troubles = [], []
+    monkeypatch.setattr(Archiver, "follow", note)
+    stories.tell(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_restarts_at_any_moment_leave_nothing_in_doubt(monkeypatch, seed):
+    async def script(story):
+        archive = Archive(story, monkeypatch).make(every=0)
+        for _ in range(15):
+            job = story.job(*saves(20, 1.5), ranks=2, keep_last=2)
+            await asyncio.sleep(story.cluster.random.uniform(2, 9))
+            job.kill()
+        await story.finish(story.job(*saves(1, 0), ranks=2, keep_last=2), 100)
+        assert len(await archive.until_has(story.steps()[-1], 150)) == 2 and not (await archive.run()).doubted
+
+    on_a_bucket.tell(script, seed=seed)

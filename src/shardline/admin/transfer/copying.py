@@ -9,7 +9,7 @@ from shardline.admin.access import Access
 from shardline.admin.router import tier_of
 from shardline.copying.checkpoint import CheckpointCopy, End
 from shardline.format.records import Checkpoint
-from shardline.protocol.copy_api import Piece
+from shardline.protocol.copy_api import Piece, Terms
 from shardline.rpc.agentless import while_pinned
 from shardline.rpc.client import LeaderClient
 from shardline.runtime.tasks import run_all
@@ -46,7 +46,7 @@ async def copy(
         result = CopyResult(run, checkpoint.step, checkpoint.size, 0, False, False)
         async with access.connect(makes_store=True) as target:
             job = CheckpointCopy(End(source, tier_of(source)), End(target, tier_of(target)), run, checkpoint)
-            await job.run("copy", fill, _NOTE_SECONDS)
+            await job.run(Terms(), fill, _NOTE_SECONDS)
         result.was_there, result.is_latest = job.was_there, job.state.is_latest
         return result
 

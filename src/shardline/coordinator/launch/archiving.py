@@ -7,15 +7,16 @@ none of this: the archivist begins another round with the pieces that it still l
 import logging
 from collections import deque
 from collections.abc import Callable
+from functools import partial
 from itertools import islice
 from typing import NamedTuple
 
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
-from shardline.coordinator.records import rules
+from shardline.coordinator.records import doubts, rules
 from shardline.coordinator.records.interface import RunRecords
 from shardline.errors import LaunchError
-from shardline.format.records import Run, abridge
+from shardline.format.records import abridge
 from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS
 from shardline.protocol import archive_api as api
 from shardline.protocol.coordinator_api import ArchiveView, HostStatus, NodeSet
@@ -69,6 +70,7 @@ class Archiving:
         self._archivist = self._archived = self._settled = 0
         self._is_closing = self._is_refused = self._is_inherited = False
         self._earlier, self._earlier_trouble = 0, ""
+        self._is_asked = self._is_final = False
         self._occasion: object = None
         self._dealing: _Dealing | None = None
         self._changed = Notifier()
@@ -94,9 +96,7 @@ class Archiving:
             round=self._dealing.round.id if self._dealing else 0,
             trouble=self._ledger.record.archive_trouble,
             is_refused=self._is_refused,
-            has_overwritten=self._ledger.record.has_overwritten_archive,
             earlier=self._earlier,
-            earlier_trouble=self._earlier_trouble,
             is_inherited=self._is_inherited,
             is_writer=self._is_writer,
         )
@@ -123,30 +123,40 @@ class Archiving:
                 share = dealing.deal(request, clock.now())
                 self._changed.fire()
                 return share
+            case api.NoteOffer(launch, agent, offer, seen):
+                self._require_archivist(agent)
+                note = partial(doubts.note_offer, seen=seen, offer=offer)
+                await self._records.update(launch.run, note, caller_repeats=True)
+                return Done()
             case api.ReportArchive():
                 await self._take_report(request)
             case api.ReportEarlier():
                 self._require_archivist(request.agent)
-                self._dealing, self._earlier_trouble = None, request.trouble
+                self._dealing, self._earlier_trouble, self._is_final = None, request.trouble, request.is_final
                 if request.finished == self._earlier:
                     self._earlier = 0
             case api.AskEarlier():
-                wish = self._earlier
+                wish, self._is_asked = self._earlier, True
+                if request.is_retry and self._earlier_trouble and not wish:
+                    self._occasion = None
                 self._wish_for_earlier()
                 if self._earlier != wish:
                     self._wake()
-                is_owed = bool(self._earlier) and not self._ledger.record.archive_trouble
-                return api.EarlierNews(is_owed, self._earlier_trouble)
+                return api.EarlierNews(bool(self._earlier), self._earlier_trouble, self._is_final)
         self._wake()
         return Done()
 
     def _wish_for_earlier(self) -> None:
-        """The occasions are a copy of the latest, a `keep` and the job's end. A trainer spares most steps briefly."""
+        """The occasions are a copy of the latest, a `keep` and the job's end. A trainer spares most steps briefly.
+
+        `close` has the archive read even if no step is marked, since that may have been put back since the last copy.
+        """
         run = self._ledger.run
         kept = set(run.kept_steps).difference(run.periodic_steps)
         spared = set(run.spared_steps) if self._is_awaited else None  # one rank may spare while another closes
-        if self._latest and (occasion := (self._archived, kept, spared)) != self._occasion:
-            self._occasion, self._earlier = occasion, clock.new_id() | 1 if kept or run.spared_steps else 0
+        if self._latest and (occasion := (self._archived, kept, spared, self._is_asked)) != self._occasion:
+            has_work = run.kept_steps or run.spared_steps or self._is_asked
+            self._occasion, self._earlier = occasion, clock.new_id() | 1 if has_work else 0
             self._earlier_trouble = ""
 
     @property
@@ -173,8 +183,6 @@ class Archiving:
             await self._records.update(
                 launch.run, lambda run: rules.note_archive(run, launch.token, report.trouble), caller_repeats=True
             )
-        if report.has_overwritten and not self._ledger.record.has_overwritten_archive:
-            await self._records.update(launch.run, self._note_overwrite, caller_repeats=True)
         if report.identity:
             self._dealing, self._is_refused = None, report.is_refusal
             if not report.trouble:
@@ -184,10 +192,6 @@ class Archiving:
             elif self._is_awaited:
                 # An outage settles a newer step too, or the launch would stay for two failures. A refusal is of one.
                 self._settled = report.identity if report.is_refusal else self._latest
-
-    def _note_overwrite(self, run: Run) -> None:
-        if launch := rules.find_launch(run, self._ledger.launch.token):
-            launch.has_overwritten_archive = True
 
     def _take_back(self, dealing: _Dealing, now: float) -> None:
         if now - dealing.checked_at < CONTROL_SECONDS:
