@@ -90,6 +90,9 @@ class _Rank:
     def reserve(self, slot: int) -> None:
         pass
 
+    def free(self, slot: int) -> None:
+        pass
+
     def connect(self) -> _Channel:
         self.channel = _Channel(self._hear)
         self._protocol.repeat()

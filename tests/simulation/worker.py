@@ -78,6 +78,9 @@ class _Arenas:
     def reserve(self, slot: int) -> None:
         self._ready.add(slot)
 
+    def free(self, slot: int) -> None:
+        self._ready.discard(slot)
+
 
 class Worker:
     """Has the calls of a `Checkpointer`. Make and use it inside its process."""

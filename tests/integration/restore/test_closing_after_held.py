@@ -4,7 +4,7 @@ import secrets
 from unittest import mock
 
 import pytest
-from harness import Cluster, tensor_of
+from harness import Cluster, as_in_a_new_process, tensor_of
 
 from shardline import NotSavedError
 
@@ -12,6 +12,7 @@ from shardline import NotSavedError
 def test_close_asks_the_store_what_becomes_of_the_step_and_leaves_a_running_job_alone(healthy: Cluster) -> None:
     with healthy.launch(run := secrets.token_hex(8), 1) as job:
         assert job.ranks[0].snapshot(1, {"w": tensor_of(1)}).wait().status == "held"
+        as_in_a_new_process()
         (answered,), (unanswered,) = (healthy.launch(run, 1, save_deadline=each).ranks for each in (600, 0.5))
         for ckpt in answered, unanswered:
             assert ckpt.restore({"w": tensor_of(0)}, "held") == 1

@@ -128,12 +128,19 @@ class ArenaSlot:
         if self._has_own_copy_thread:
             self._copy_thread.close()
 
+    def free(self) -> None:
+        """Give the arena's memory back, although the agent has it mapped."""
+        arena, self._arena = self._arena, None
+        if arena:
+            arena.give_up()
+
     def _arena_of(self, size: int) -> Arena:
         self._stop_touching()
-        if self._arena is None or not self._will_do(self._arena, size):
-            self._arena = None
-            self._arena, self._touched_bytes = _allocate(size + _SPARE_BYTES, self._rank, self._files), 0
-        return self._arena
+        if (arena := self._arena) is None or not self._will_do(arena, size):
+            self._arena = arena = None
+            arena = _allocate(size + _SPARE_BYTES, self._rank, self._files)
+            self._arena, self._touched_bytes = arena, 0
+        return arena
 
     def _will_do(self, arena: Arena, size: int) -> bool:
         """An arena that would end with the agent is replaced as soon as some agent offers a file."""

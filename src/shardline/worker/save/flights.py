@@ -35,6 +35,8 @@ class Arenas(Protocol):
 
     def reserve(self, slot: int) -> None: ...
 
+    def free(self, slot: int) -> None: ...
+
 
 @dataclass(eq=False)
 class Flight:
@@ -80,6 +82,7 @@ class Flights:
         self._committed: dict[int, int] = {}
         """The steps of the commits that are still in their slots, by slot and oldest first."""
         self._successor: Successor | None = None
+        self._takes_no_more = False
 
     def all(self) -> list[Flight]:
         return self._flights
@@ -121,6 +124,8 @@ class Flights:
         flight.state = transition(_NEXT, flight.state, state)
         if state is StateOnWorker.ENDED:
             self._flights, flight.staged = [each for each in self._flights if each is not flight], None
+            if self._takes_no_more:
+                self._arenas.free(flight.slot)
         elif self._successor:
             self._reserve(2)
 
@@ -133,12 +138,21 @@ class Flights:
         if successor:
             self._reserve(2)
 
+    def take_no_more(self) -> None:
+        """Free each arena once its flight has ended."""
+        self._takes_no_more = True
+        self.free_idle_arenas()
+
+    def free_idle_arenas(self) -> None:
+        for slot in self.free_slots():
+            self._arenas.free(slot)
+
     def reserve_all(self) -> None:
         self._reserve(ARENAS)
 
     def _reserve(self, count: int) -> None:
         """The first slot is left to `prepare`, which does not hold the lock."""
-        for slot in filter(self.is_free, range(1, count)):
+        for slot in filter(self.is_free, () if self._takes_no_more else range(1, count)):
             self._arenas.reserve(slot)
 
     def _reluctance(self, slot: int) -> tuple[bool, ...]:
