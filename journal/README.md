@@ -90,6 +90,9 @@ Each page records one design decision: the problem, the options that were tried 
 
 - [A restore only reads](a-restore-only-reads.md)
 - [A restore that raises](restores-that-raise.md)
+- [A retry waits for all ranks](a-retry-waits-for-all-ranks.md)
+- [A restart within the process](restarts-within-a-process.md)
+- [A reader of "held" knows what is held, or raises](held-is-known-or-refused.md)
 - [Who reads a block from storage](homes.md)
 - [One failing agent in a restore of shared blocks](one-failing-agent.md)
 - [When rows become columns](rows-as-columns.md)

@@ -69,7 +69,11 @@ class LeaderContext:
         """What lets an agent tell this leader from that of a copy of the store."""
         return None
 
-    async def why_apart(self, wants_held: bool, step: int | None, timeout: float) -> str:
+    async def why_held_is_unknown(self) -> str:
+        """Say so for as long as a restore of "held" must wait, since another coordinator knows of the snapshots."""
+        return ""
+
+    async def why_apart(self, step: int | None, timeout: float) -> str:
         """Call this as a restore begins. Say so if some launch may hold a snapshot that this coordinator cannot see."""
         return ""
 

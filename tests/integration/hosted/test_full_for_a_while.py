@@ -7,11 +7,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import tensor_of
-from open_bugs import beside_a_control, demand
 
 from integration.save.test_snapshots import snapshot
 from shardline import Checkpointer
-from shardline.errors import AuthenticationError
+from shardline.errors import AuthenticationError, UnavailableError
 from shardline.objects import layout
 
 
@@ -41,16 +40,19 @@ def test_they_can_keep_a_step(folder, ranks):
         assert folder.entry("run").run.kept_steps == [1]
 
 
-@beside_a_control("ranks", 1, 2, reason="Ranks that have joined as a launch each never join anew.")
-def test_they_see_a_held_snapshot(folder, monkeypatch, ranks):
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_they_get_a_held_snapshot_or_raise_until_it_is_committed(folder, monkeypatch, ranks):
+    """Ranks that have joined as a launch each never join anew."""
     monkeypatch.setattr(Checkpointer, "choice_of_rank_0", lambda _, own: own)
+    state = {"w": np.zeros_like(tensor_of(1))}
     with folder.launch("run", 1) as job:
         job.commit(1)
         assert snapshot(job, 2) == {"held"}
         with taking_no_proof(folder):
-            rank = folder.join("run", 0, ranks, "readers", "reader-0", read_only=True)
-        with rank:
-            demand(rank.restore({"w": np.zeros_like(tensor_of(1))}, "held") == 2, "the reader gets only the commit")
+            rank = folder.closing(folder.join("run", 0, ranks, "readers", "reader-0", read_only=True, timeout=10))
+        with pytest.raises(UnavailableError, match="may hold a snapshot") if ranks > 1 else contextlib.nullcontext():
+            assert rank.restore(state, "held") == 2
+    assert rank.restore(state, "held") == 2
 
 
 def test_a_rank_that_asks_for_held_gets_the_commit_that_rank_0_has_chosen(folder, monkeypatch):

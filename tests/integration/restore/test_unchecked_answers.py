@@ -1,31 +1,12 @@
 """Open bugs by which a restore gives a rank another step than the rest, or other values than it had saved."""
 
-import contextlib
 import secrets
 
 import numpy as np
 from harness import PATIENCE, tensor_of
 from open_bugs import beside_a_control, demand
 
-from shardline import ShardlineError
 from shardline.worker.save.staging import Stager
-
-
-@beside_a_control("retrying", (0, 1), (0,), reason="Restores are matched by their count.")
-def test_ranks_get_one_step_though_only_some_try_a_restore_again(healthy, retrying):
-    def restore(ckpt, name="w"):
-        with contextlib.suppress(ShardlineError):
-            return ckpt.restore({name: np.zeros_like(tensor_of(1))})
-
-    with healthy.launch(run := secrets.token_hex(8), 1) as job:
-        job.commit(1)
-        with healthy.launch(run, 2, site="reader", read_only=True) as readers:
-            steps = readers.each(lambda ckpt: restore(ckpt, "mistyped" if ckpt.rank in retrying else "w"))
-            assert steps == [None if rank in retrying else 1 for rank in range(2)]
-            job.commit(2)
-            for rank in retrying:
-                steps[rank] = restore(readers.ranks[rank])
-    demand(len(set(steps) - {None}) == 1, f"the ranks have steps {steps}")
 
 
 @beside_a_control("damage", 0, 1, reason="The agent makes the first checksum.")

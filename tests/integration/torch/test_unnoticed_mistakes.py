@@ -2,7 +2,6 @@
 
 import contextlib
 import secrets
-import signal
 
 import pytest
 import torch
@@ -67,27 +66,3 @@ def test_a_count_of_a_rank_s_rows_repeats_none_on_another_world_size(healthy, ra
     on_ranks(healthy, 2, read_eight_rows, run := secrets.token_hex(8))
     rows = sorted(row for share in on_ranks(healthy, ranks, read_eight_rows, run) for row in share)
     demand(rows == list(range(8, 16)), f"the job went on with rows {rows}")
-
-
-@beside_a_control("is_loaded", True, False, reason="The store does not see the program's own load_state_dict.")
-def test_a_handler_that_saves_just_after_a_restore_commits_no_half_loaded_state(healthy, is_loaded):
-    def state():
-        return {"weights": weights, "schedule": dict(schedule.state_dict())}
-
-    def save(*_):
-        with contextlib.suppress(ShardlineError):
-            ckpt.commit(2, state())
-
-    weights, schedule = torch.zeros(1), Holder({"step": 0})
-    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
-        ckpt.commit(1, {"weights": torch.ones(1), "schedule": {"step": 1}})
-        ckpt.restore(restored := state())
-        if is_loaded:
-            schedule.load_state_dict(restored["schedule"])
-        before = signal.signal(signal.SIGUSR1, save)
-        try:
-            signal.raise_signal(signal.SIGUSR1)
-        finally:
-            signal.signal(signal.SIGUSR1, before)
-        ckpt.restore(restored)
-    demand(restored["schedule"]["step"] == weights.item(), "the checkpoint has trained weights and a fresh schedule")

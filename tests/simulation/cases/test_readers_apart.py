@@ -53,7 +53,7 @@ def test_it_waits_for_that_job_s_rescue():
 
 
 @pytest.mark.parametrize("hosts", [FAR_HOSTS, [READ_ONLY_HOST], ["host2", "host3"], ["host3", "host2"]])
-def test_one_that_cannot_join_the_job_s_coordinator_gets_the_last_commit_and_a_warning(hosts):
+def test_one_that_cannot_join_the_job_s_coordinator_raises_at_its_timeout(hosts):
     async def script(story):
         await make_store(story.cluster.bucket.client())
         story.cluster.network.cuts.append(({"host3"}, {"host0", "host1"}))
@@ -61,8 +61,10 @@ def test_one_that_cannot_join_the_job_s_coordinator_gets_the_last_commit_and_a_w
         await asyncio.sleep(5)
         assert not is_warned(story)
         story.job(*HOLD_STEP_2[:2], *[Action("snapshot", 5)] * 30, ranks=2, hosts=["host0", "host1"])
-        await story.finish(reader, 60)
-        assert story.restored(reader) == [None] * len(hosts) + [1] * len(hosts) and is_warned(story)
+        await asyncio.sleep(125)
+        assert not reader.errors
+        await story.until(lambda: reader.errors, 15, "the error")
+        assert not any(story.restored(reader)) and "may hold a snapshot" in str(reader.errors)
 
     tell(script, hosts=4)
 

@@ -49,14 +49,18 @@ class Restores:
         """By number, for the restores that wait."""
         self._awaited: dict[int, Saves] = {}
         """By number, the running job for whose commit a restore waits before it chooses."""
+        self._barred: dict[int, str] = {}
+        """By number, why no choice may begin yet. Only the ranks' own timeout ends such a wait."""
         self._awaits_voters = False
 
     @property
     def is_waiting(self) -> bool:
-        return bool(self._waiting() or self._awaited or self._why_restores_wait())
+        return bool(self._waiting() or self._awaited or self._barred or self._why_restores_wait())
 
     @property
     def hindrance(self) -> str:
+        for reason in self._barred.values():
+            return reason
         for failure in filter(None, (each.ledger.commit_failure for each in self._awaited.values())):
             return f"The restore waits for the commit of a snapshot. {failure.outcome.reason}"
         return next((each.rescue.hindrance for each in self._waiting() if each.rescue.hindrance), "")
@@ -87,6 +91,7 @@ class Restores:
         needed, unpinned = self._unanswered(), max([self._ledger.record.restores, *self._asked])
         self._choices = {each: choice for each, choice in self._choices.items() if each in needed or each >= unpinned}
         self._awaited = {each: saves for each, saves in self._awaited.items() if each in needed}
+        self._barred = {each: reason for each, reason in self._barred.items() if each in needed}
 
     @property
     def _launch(self) -> Launch | None:
@@ -110,6 +115,13 @@ class Restores:
         is_known = launch is None or (number < launch.restores and number not in launch.unasked)
         is_late = launch is not None and number < launch.restores and asked.want != "held"
         is_next = asked.cursor is not None and asked.cursor.commit is not None
+        self._barred.pop(number, None)
+        if launch and not is_known and (reason := await self._why_barred(number, asked, launch)):
+            if self._membership.have_finished_restore(number, launch):  # all have given up, and may ask for another
+                del self._asked[number]
+                return True
+            self._barred[number] = reason
+            return False
         is_sound = asked.want == "sound"  # a dead job's snapshot may be that step, so even a rewind waits for it
         if is_known or is_late or is_next or (asked.rewinds and not is_sound) or (first and not first.awaits_rescue):
             found: Offer | Otherwise = Otherwise.COMMIT
@@ -143,10 +155,19 @@ class Restores:
             self._choices.pop(number, None)
         return True
 
+    async def _why_barred(self, number: int, asked: _Asked, launch: Launch) -> str:
+        if number in self._membership.retries and (absent := self._membership.absent_from_restore(number, launch)):
+            return (
+                f"The restore before this one has raised on some rank, so this one waits for all ranks, and lacks "
+                f"{absent}. After an error, all ranks must restore again, or none."
+            )
+        return await self._context.why_held_is_unknown() if asked.want == "held" else ""
+
     async def _follow(self, pin: Pin) -> None:
         """By default a restore ends as if it had waited for the rescue first, and with "held" once all have read."""
         token, number = self._ledger.launch.token, pin.number
         next_want: Want = "held" if pin.round + 1 < _ROUNDS_MAX else "commit"
+        self._barred.pop(number, None)
         if pin.want == "early":
             if (found := await self._look(number, "commit", None)) is not Otherwise.COMMIT:
                 return
@@ -156,6 +177,9 @@ class Restores:
         elif self._is_still_held(pin):
             self._choices.pop(number, None)
             self._awaited.pop(number, None)
+            return
+        elif reason := await self._context.why_held_is_unknown():  # the launch has left the leader in mid-restore
+            self._barred[number] = reason
             return
         elif (found := await self._look(number, next_want, None, pin.held)) is Otherwise.WAIT:
             return
@@ -170,7 +194,7 @@ class Restores:
         self._awaited.pop(number, None)
         if number not in self._choices:
             timeout = min((each.timeout for each in self._membership.members.values()), default=math.inf)
-            why_apart = await self._context.why_apart(want == "held", step, timeout)
+            why_apart = await self._context.why_apart(step, timeout)
             self._choices[number] = Choice(self._launches, self._saves, want, step, clock.now(), lost)
             if why_apart:
                 self._choices[number].warn(why_apart)

@@ -47,6 +47,8 @@ class Chooser:
         self._run, self._link, self._timeout = run, link, timeout
         self._described: _Described | None = None
         self._released: Latch | None = None
+        self._has_raised = False
+        """Whether the last restore has."""
         self.cursor: Cursor | None = None
         """It is set during a restore that `follow` makes."""
 
@@ -55,6 +57,7 @@ class Chooser:
             pinned = self._pinned(pin := self._resolve(step, False, False, check))
             description = pinned.describe() if pinned else None
         except BaseException:
+            self._has_raised = True
             self._link.locked(self._link.protocol.end_description)
             raise
         self._described = _Described(
@@ -67,6 +70,9 @@ class Chooser:
         try:
             pinned = self._pinned(self._resolve(step, False, False, check))
             return read(pinned) if pinned else None
+        except BaseException:
+            self._has_raised = True
+            raise
         finally:
             self._link.locked(self._link.protocol.end_description)
 
@@ -165,6 +171,9 @@ class Chooser:
                 warn_of_restored(pinned.pin)
             settle_other_saves(self._link, self._timeout)  # another thread may have saved meanwhile
             restored = pinned.pin if pinned else None if self.cursor else pin
+        except BaseException:
+            self._has_raised = True
+            raise
         finally:
             self._link.locked(partial(self._link.protocol.end_restore, restored))
             if described:
@@ -181,7 +190,8 @@ class Chooser:
         is_early = can_fall_back and step is None and not (rewind or self._link.protocol.member.read_only)
         want: Want = step if isinstance(step, str) else "sound" if is_sound else "early" if is_early else "commit"
         resolve = partial(api.Resolve, number=number, step=named, rewind=bool(rewind), want=want, cursor=self.cursor)
-        pin = self._link.ask_for(resolve, api.Resolved, self._timeout).pin
+        pin = self._link.ask_for(partial(resolve, is_retry=self._has_raised), api.Resolved, self._timeout).pin
+        self._has_raised = False
         self._link.protocol.member.note_pin(pin)
         if cursor := self.cursor:
             self.cursor = cursor.at(pin.checkpoint.number, pin.checkpoint.step) if pin.checkpoint else cursor.waiting()

@@ -1,0 +1,13 @@
+# Readers of "held", retries and restarts within a process
+
+The last column answers: can a history that breaks a promise pass the new test and fail the old one?
+
+| Test | Before | Now | Answer |
+|---|---|---|---|
+| `test_one_that_cannot_join_the_job_s_coordinator_gets_the_last_commit_and_a_warning` | The reader gets step 1 while later ones are held. | It gets no step, and raises at its `timeout` and no sooner. | No. The old test demanded the wrong answer. |
+| `test_it_waits_only_once_for_a_fault_that_lasts` | Three restores of `"held"` get the commit. | One raises at its `timeout`, and a plain one then gets the commit. Lost hosts are a new case. | No, likewise. |
+| `test_it_waits_for_room_only_where_that_can_help_and_within_its_timeout` | Two restores of `"held"` get the commit in time. | They are plain restores, with the same bounds. | No. It times the join. |
+| `test_they_see_a_held_snapshot` | An expected failure on two ranks. | One rank gets the snapshot. Two raise, and get the step once it is committed. | No. Neither accepts the older commit. |
+| `test_ranks_get_one_step_though_only_some_try_a_restore_again` | An expected failure, which took any error. | `test_retries.py` demands the error and its text, or one step. | No. |
+| `test_a_handler_that_saves_just_after_a_restore_commits_no_half_loaded_state` | An expected failure. | The step equals DCP's files of the same program. | No. The step holds what the handler passed, which is the promise. |
+| `test_close_asks_the_store_what_becomes_of_the_step_and_leaves_a_running_job_alone` | The job and the later launches share a process. | The later ones open as in a new process. | No. The assertions are the same. In one process they would now be a restart. |
