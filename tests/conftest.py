@@ -22,6 +22,13 @@ settings.load_profile("seeded")
 
 os.environ["SHARDLINE_ADDRESS"] = "127.0.0.1"  # Agents of a folder or a bucket would listen beyond loopback.
 
+# No test reads its user's profiles, and a client that lacks a key asks a closed port in place of a metadata service.
+os.environ.update(AWS_CONFIG_FILE=os.devnull, AWS_SHARED_CREDENTIALS_FILE=os.devnull, AWS_EC2_METADATA_DISABLED="true")
+os.environ.update(AWS_METADATA_ENDPOINT="http://127.0.0.1:1", AZURE_MSI_ENDPOINT="http://127.0.0.1:1")
+os.environ.update(GCE_METADATA_HOST="127.0.0.1:1", GCE_METADATA_IP="127.0.0.1:1")
+for name in "AWS_PROFILE", "AWS_DEFAULT_PROFILE":
+    os.environ.pop(name, None)
+
 collect_ignore = ["trainers"]  # They run only when the folder is named, as `make test-trainers` does.
 
 

@@ -14,7 +14,7 @@ def test_an_archive_is_written_with_the_encryption_and_the_payer_that_its_job_ha
     with mock.patch.dict(os.environ, ACCESS | TERMS, clear=True):
         variables = access_variables("s3://archive")
     with mock.patch.dict(os.environ, clear=True):
-        config = Bucket("s3://archive", variables)._uploads.config
+        config = Bucket("s3://archive", variables)._store.config
     assert (config["server_side_encryption"], config["request_payer"]) == ("AES256", "true")
 
 

@@ -13,6 +13,8 @@ from shardline import linux
 from shardline.catalog.run_log import RunLog
 from shardline.errors import StorageError, UnavailableError
 from shardline.format.records import Launch
+from shardline.native import direct_io
+from shardline.native.library import pointer_to
 from shardline.objects import mounts
 from shardline.objects.folder import Folder
 from shardline.objects.mounts import Mount, mount_of
@@ -30,8 +32,8 @@ def pretend(monkeypatch, folder, description):
 
 @pytest.mark.parametrize("kind", ["nfs4", "lustre", "ext4", "fuseblk", "fuse.juicefs"])
 def test_kernel_file_systems_and_known_fuse_types_are_trusted(tmp_path, monkeypatch, kind):
-    pretend(monkeypatch, tmp_path, f"{kind} server:/export rw")
-    assert mount_of(str(tmp_path)) == Mount(kind, "server:/export")
+    pretend(monkeypatch, tmp_path, f"{kind} source rw")
+    assert mount_of(str(tmp_path)) == Mount(kind, "source")
 
 
 @pytest.mark.parametrize("kind", ["fuse", "fuse.seaweedfs"])
@@ -151,3 +153,44 @@ def test_a_record_that_is_listed_but_does_not_open_yet_is_not_taken_for_lost():
             await reader.newest()
 
     on_two_mounts(script)
+
+
+def test_a_folder_moves_whole_pages_of_the_host_past_the_cache(tmp_path, monkeypatch):
+    """Lustre refuses any other direct request. A piece that is no multiple of a page must not spoil the next."""
+    page, piece, direct = 64 << 10, (1 << 20) + 8192, []
+    data = random.Random(0).randbytes(3 * piece)
+
+    def noting(call):
+        def noted(fd, memory, offset):
+            view = memory[0] if isinstance(memory, list) else memory
+            if is_direct[-1]:
+                direct.append((call.__name__, len(view), (len(view) | offset | pointer_to(view)) % page))
+            return call(fd, memory, offset)
+
+        return noted
+
+    async def fill(number, buffer):
+        buffer[:] = data[number * piece :][:piece]
+
+    async def check(folder):
+        await folder.put("run/a", [piece] * 3, fill)
+        memory = memoryview(bytearray(piece + 3 * page))
+        assert await folder.read("run/a", [(piece, piece)], memory[-pointer_to(memory) % page :]) == [
+            data[piece:-piece]
+        ]
+
+    is_direct = []
+    monkeypatch.setattr(direct_io, "PAGE_BYTES", page)
+    monkeypatch.setattr(direct_io, "_set_direct", lambda _, is_wanted: is_direct.append(is_wanted) or is_wanted)
+    for name in "pwrite", "preadv":
+        monkeypatch.setattr(os, name, noting(getattr(os, name)))
+    run_on_new_loop(check(Folder(str(tmp_path))))
+    assert [(name, rest) for name, _, rest in direct] == [("pwrite", 0)] * 3 + [("preadv", 0)]
+    assert all(size > piece - 2 * page for _, size, _ in direct)
+
+
+def test_a_large_folder_is_listed_whole_and_sorted(tmp_path):
+    sizes = {f"{number:04}": number % 7 for number in range(2500)}
+    for name, size in sizes.items():
+        (tmp_path / name).write_bytes(bytes(size))
+    assert list(run_on_new_loop(Folder(str(tmp_path)).list()).sizes.items()) == list(sizes.items())

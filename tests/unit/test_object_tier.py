@@ -151,3 +151,20 @@ def test_a_server_that_ignores_the_condition_is_refused():
 
 def test_five_terabytes_from_256_hosts_are_fewer_than_5000_objects():
     assert 256 * len(segment_starts(5 * 10**12 // 256)) == 2560
+
+
+def test_folders_that_are_listed_for_ever_cost_little_and_hide_no_late_write():
+    async def script(bucket, _):
+        async def list_with_emptied(folder=""):
+            found = await list_plainly(folder)
+            return found._replace(folders=[*map(str, range(1, 26_000))]) if folder == "run/saves" else found
+
+        objects = bucket.client()
+        list_plainly, objects.list = objects.list, list_with_emptied
+        await (keeper := KeeperWithoutRecords(objects, TaskScope())).delete_dead(record(26_000))
+        await asyncio.sleep(1)
+        await save(keeper, 25_950)
+        await asyncio.sleep(3600)
+        assert not serials(bucket) and bucket.requests["list"] < 400
+
+    simulate(script)

@@ -19,21 +19,27 @@ def own_address() -> str:
     if wanted := os.environ.get(ADDRESS_VARIABLE):
         if wanted in addresses or any(wanted in each for each in addresses.values()):
             return addresses.get(wanted, [wanted])[0]
-        found = ", ".join(f"{name} ({each[0]})" for name, each in addresses.items())
+        known = ", ".join(f"{name} ({each[0]})" for name, each in addresses.items())
         raise InvalidInputError(
-            f"{ADDRESS_VARIABLE} is {wanted!r}, which is no interface or address of this host. It has {found}."
+            f"{ADDRESS_VARIABLE} is {wanted!r}, which is no interface or address of this host. It has {known}."
         )
     names = [*_default_routes(), *sorted(addresses)]
-    return next((addresses[name][0] for name in names if name in addresses and name != "lo"), LOOPBACK)
+    found = [addresses[name][0] for name in names if name in addresses and name != "lo"]
+    return min(found, key=_is_link_local, default=LOOPBACK)
+
+
+def _is_link_local(address: str) -> bool:
+    """One of IPv4 is the last resort. A pod in an IPv6 cluster of EKS has its default route on one."""
+    return address.startswith("169.254.")
 
 
 def _addresses_by_interface() -> dict[str, list[str]]:
-    """Of those that are up, with IPv4 first. A link-local address, which has a scope, means nothing to another host."""
+    """Of those that are up, with IPv4 first. An address that has a scope means nothing to another host."""
     up = {name for name, stats in psutil.net_if_stats().items() if stats.isup}
     usable = {
         name: [
             each.address
-            for each in sorted(found, key=lambda each: each.family)
+            for each in sorted(found, key=lambda each: (_is_link_local(each.address), each.family))
             if each.family in (socket.AF_INET, socket.AF_INET6) and "%" not in each.address
         ]
         for name, found in psutil.net_if_addrs().items()

@@ -6,6 +6,7 @@ twenty times the CPU of the write itself.
 
 import errno
 import fcntl
+import mmap
 import os
 from collections.abc import Sequence
 from pathlib import Path
@@ -14,15 +15,18 @@ from shardline.limits import KIB
 from shardline.native.library import pointer_to
 
 ALIGNMENT = 4096
+"""That of a local disk."""
+PAGE_BYTES = mmap.PAGESIZE
+"""That of a shared file system. Lustre wants the host's own page, which has 64 KiB on many Arm hosts."""
 _GAP_BYTES_MAX = 64 * KIB
 """Reading through a smaller gap costs the disk less than another request does."""
 
 
-def write_all(fd: int, data: memoryview, offset: int) -> None:
+def write_all(fd: int, data: memoryview, offset: int, page: int = ALIGNMENT) -> None:
     """Whole pages bypass the cache, provided that `data` lies within its pages as it will within those of the file."""
-    head = -offset % ALIGNMENT
-    is_aligned = (pointer_to(data) + head) % ALIGNMENT == 0
-    pages = range(head, len(data) - (len(data) - head) % ALIGNMENT if is_aligned else 0, ALIGNMENT)
+    head = -offset % page
+    is_aligned = (pointer_to(data) + head) % page == 0
+    pages = range(head, len(data) - (len(data) - head) % page if is_aligned else 0, page)
     done = 0
     while done < len(data):
         is_direct = _set_direct(fd, done in pages)
@@ -35,7 +39,9 @@ def write_all(fd: int, data: memoryview, offset: int) -> None:
             pages = range(0)  # this disk wants another alignment
 
 
-def read_ranges(path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview]:
+def read_ranges(
+    path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryview, page: int = ALIGNMENT
+) -> list[memoryview]:
     """Return the parts of `buffer` that hold these pairs of offset and size, as far as the file has them.
 
     The buffer must be aligned, and as large as the file's pages.
@@ -45,7 +51,7 @@ def read_ranges(path: Path, ranges: Sequence[tuple[int, int]], buffer: memoryvie
         _set_direct(fd, True)
         parts, place = [], 0
         for group in neighbours(ranges, _GAP_BYTES_MAX):
-            start, stop = group[0][0] // ALIGNMENT * ALIGNMENT, round_up(sum(group[-1]))
+            start, stop = group[0][0] // page * page, round_up(sum(group[-1]), page)
             pages = buffer[place : place + stop - start]
             pages = pages[: _read_pages(fd, pages, start)]
             parts += [pages[offset - start :][:size] for offset, size in group]
@@ -74,8 +80,8 @@ def _read_pages(fd: int, pages: memoryview, offset: int) -> int:
         return os.preadv(fd, [pages], offset)
 
 
-def round_up(size: int) -> int:
-    return -(-size // ALIGNMENT) * ALIGNMENT
+def round_up(size: int, page: int = ALIGNMENT) -> int:
+    return -(-size // page) * page
 
 
 def _set_direct(fd: int, is_wanted: bool) -> bool:

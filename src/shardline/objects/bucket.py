@@ -1,16 +1,18 @@
-"""A bucket as `Objects`. The provider's usual variables give the credentials and the endpoint.
+"""A bucket as `Objects`. The provider's usual variables, or AWS's profile, give the credentials and the endpoint.
 
 Only obstore's blocking calls are used. The others end on a thread of its own, which aborts a Python that is exiting.
 """
 
 import asyncio
 import contextlib
+import math
 import os
 import re
 import threading
 import weakref
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from datetime import timedelta
+from functools import cache
 from http.client import HTTPException
 from itertools import starmap
 from queue import SimpleQueue
@@ -25,9 +27,11 @@ from obstore.store import S3Store, from_url
 from shardline.errors import AuthenticationError, InvalidInputError, ShardlineError, StorageError, UnavailableError
 from shardline.limits import KIB
 from shardline.native.direct_io import neighbours
-from shardline.objects import multipart
+from shardline.objects import multipart, profiles
 from shardline.objects.interface import PIECE_BYTES_MAX, Fill, Listing
 from shardline.objects.mounts import Mount
+from shardline.objects.pace import BOUNDS_SECONDS, Pace
+from shardline.runtime import clock
 from shardline.runtime.memory import lanes
 from shardline.runtime.tasks import run_all
 from shardline.runtime.threads import ThreadPool
@@ -38,15 +42,14 @@ P = ParamSpec("P")
 _threads = ThreadPool(256)
 
 _SILENCE = timedelta(seconds=20)
-_REQUEST_TIME = timedelta(seconds=240)
-"""The bound on sending one part, since obstore cannot tell whether that still moves."""
+_THROTTLED_SECONDS = 60.0
 _PART_RETRIES: Any = {"max_retries": 12, "backoff": {"max_backoff": timedelta(seconds=4)}}
 _PARTS_AT_ONCE = 2
 """Of each object. A host writes ten objects side by side."""
 _ABORTS_AT_ONCE = 8
 _RANGES_AT_ONCE = 8
 _RANGE_BYTES = PIECE_BYTES_MAX // 4
-"""A cloud's streams are slow, so a read is cut into several. That ends once the provider asks for fewer requests."""
+"""A cloud's streams are slow, so a read is cut into several. That pauses when the provider asks for fewer."""
 _GAP_BYTES_MAX = 256 * KIB
 """Reading through a smaller gap costs less than another request does."""
 _NO_BUCKET = re.compile("<Code>(NoSuchBucket|ContainerNotFound|InvalidBucketName)")
@@ -59,13 +62,15 @@ _NO_KEY = re.compile("/latest/api/token|/computeMetadata/|/metadata/identity/")
 """With no credentials in the environment, obstore asks the cloud's machine for its own."""
 _REFUSED = re.compile("400:? Bad Request|404:? Not Found|405:? Method|501:? Not Implemented|redirect without LOCATION")
 _THROTTLED = re.compile("503 Service Unavailable|429 Too Many")
+_TIMED_OUT = re.compile("TimedOut|timed out")
 _PASSING = re.compile(
     r"<Code>(RequestTimeout|IncompleteBody|OperationTimedOut|NoSuchUpload|InvalidPart<|InvalidBlockList"
-    r"|[\w.]*Throttl)"
+    r"|[\w.]*Throttl|InvalidIdentityToken|IDPCommunicationError)"
 )
 """Their status otherwise means that the request is wrong. An upload is gone if only its last answer was lost.
 
-Azure drops an upload's blocks when an earlier try at the same object ends late.
+Azure drops an upload's blocks when an earlier try at the same object ends late. STS gives the last two when it
+cannot reach the cluster's identity provider.
 """
 
 
@@ -75,19 +80,37 @@ class Bucket:
         scheme, _, rest = address.partition("://")
         bucket, _, prefix = rest.partition("/")
         self._prefix = prefix and prefix + "/"
-        self._has_answered = self._was_throttled = False
+        self._has_answered, self._throttled_until, self._pace = False, -math.inf, Pace()
         self._spares: Callable[[], _Spares | None] = lambda: None
         """They last while some object is being put."""
         url = f"{scheme}://{bucket}"
         # Our own checksums cover the bytes, and SHA-256 would take more time than all else.
         config: Any = {"unsigned_payload": True} if scheme == "s3" and "AWS_UNSIGNED_PAYLOAD" not in os.environ else {}
-        client: Any = {"allow_http": True, "timeout": _REQUEST_TIME}
+
+        if scheme == "s3" and variables is None:
+            variables = profiles.with_profile(
+                {name: os.environ[name] for name in os.environ if name.startswith("AWS_")}
+            )
+        # Only S3's store takes this provider, and only its variables name these files.
+        source: Any = (
+            profiles.ProfileCredentials(variables) if variables and variables.keys() >= profiles.FILES.keys() else None
+        )
+
+        def open_with(config: Any, seconds: float, retries: Any, **more: timedelta) -> Any:
+            client: Any = {"allow_http": True, "timeout": timedelta(seconds=seconds), **more}
+            return from_url(
+                url, config=config | given, client_options=client, retry_config=retries, credential_provider=source
+            )
+
+        @cache
+        def uploads(seconds: float) -> Any:
+            """`Patient` could only begin a whole upload anew. So obstore repeats a part, twice if it gets no answer."""
+            return open_with(config, seconds, _PART_RETRIES | {"retry_timeout": timedelta(seconds=2.5 * seconds)})
+
+        self._uploads = uploads
         try:
             given = _as_config(url, variables or {})
-            # `Patient` tries again, but it could only begin a whole upload anew. So obstore repeats the parts of those.
-            self._uploads = from_url(url, config=config | given, client_options=client, retry_config=_PART_RETRIES)
-            client |= {"read_timeout": _SILENCE}
-            self._store = from_url(url, config=given, client_options=client, retry_config={"max_retries": 0})
+            self._store = open_with({}, BOUNDS_SECONDS[-1], {"max_retries": 0}, read_timeout=_SILENCE)
         except (exceptions.BaseError, ValueError) as error:
             raise InvalidInputError(f"The settings for {address} are incomplete or wrong: {_gist(error)}") from error
 
@@ -121,7 +144,8 @@ class Bucket:
 
         at_once = lanes(_PARTS_AT_ONCE, sizes[0])
         options: Any = {"use_multipart": len(sizes) > 1, "chunk_size": sizes[0], "max_concurrency": at_once}
-        sending = _call(obstore.put, self._uploads, self._prefix + name, map(next_piece, sizes), **options)
+        bound, began = self._pace.bound(sizes[0]), clock.now()
+        sending = _call(obstore.put, self._uploads(bound), self._prefix + name, map(next_piece, sizes), **options)
         sending.add_done_callback(lambda _: turns.release())
         self._spares = weakref.ref(spares := self._spares() or _Spares())
         try:
@@ -134,6 +158,11 @@ class Bucket:
                 del piece
             with self._asking("write to"):
                 await sending
+            self._pace.note(sizes[0], (clock.now() - began) / math.ceil(len(sizes) / at_once))
+        except UnavailableError as error:
+            if _TIMED_OUT.search(str(error.__cause__)):
+                self._pace.note_too_short(sizes[0], bound)
+            raise
         finally:
             pieces.put(None)
             sending.cancel()
@@ -159,7 +188,7 @@ class Bucket:
         async def request(start: int, stop: int) -> bool:
             return await _call(fetch, start, stop)
 
-        step = PIECE_BYTES_MAX if self._was_throttled else _RANGE_BYTES
+        step = PIECE_BYTES_MAX if clock.now() < self._throttled_until else _RANGE_BYTES
         bounds = [(group[0][0], sum(group[-1])) for group in neighbours(ranges, _GAP_BYTES_MAX)]
         parts = [(start, min(start + step, stop)) for begin, stop in bounds for start in range(begin, stop, step)]
         try:
@@ -232,17 +261,21 @@ class Bucket:
             return StorageError(f"The bucket of {self.address} does not exist. Create it, or check the endpoint.")
         if _NO_ROOM.search(words):
             return StorageError(f"{text} Free some space, or raise the quota.", is_full=True)
+        if said := re.search(f"({profiles.REFUSED}|{profiles.FAILED}).*", words):
+            kind = AuthenticationError if said[1] == profiles.REFUSED else UnavailableError
+            return kind(f"Cannot {verb} {self.address}. {said[0].rstrip('.')}.")
         if _NO_KEY.search(words) and not self._has_answered:
             return AuthenticationError(
                 f"There are no credentials for {self.address}. Set the provider's variables, such as AWS_ACCESS_KEY_ID "
-                "and AWS_SECRET_ACCESS_KEY. Profiles in ~/.aws are not read."
+                "and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE."
             )
         if _BAD_KEY.search(words):
             return AuthenticationError(f"{text} Check the credentials, and what they allow.")
         is_of_a_gateway = self._has_answered and isinstance(error, FileNotFoundError)
         if _REFUSED.search(words) and not (_PASSING.search(words) or is_of_a_gateway):
             return StorageError(f"{text} Check the endpoint and the region.")
-        self._was_throttled |= bool(_THROTTLED.search(words))
+        if verb == "read" and _THROTTLED.search(words):  # GCS throttles any name that is written twice in a second.
+            self._throttled_until = clock.now() + _THROTTLED_SECONDS
         return UnavailableError(text)
 
 

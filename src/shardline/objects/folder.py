@@ -21,10 +21,13 @@ from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers
 from shardline.runtime.files import make_durable_directory, sync_directory
 from shardline.runtime.tasks import in_thread
+from shardline.runtime.threads import ThreadPool
 
 T = TypeVar("T")
 
 _PIECES_AT_ONCE = 10
+_STATS_IN_TURN = 1024
+_stat_threads = ThreadPool(8)
 _TEMPORARY = ".shardline-unfinished-"
 _NO_ROOM = "Free some space, or raise the quota."
 _UNFIT = "Its file system must have hard links and fsync. Name a mounted bucket by its URL."
@@ -47,7 +50,7 @@ class Folder:
     def __init__(self, address: str) -> None:
         self.address = address
         self._root = Path(address)
-        self._buffers = Buffers(_PIECES_AT_ONCE, PIECE_BYTES_MAX)
+        self._buffers = Buffers(_PIECES_AT_ONCE, PIECE_BYTES_MAX + direct_io.PAGE_BYTES)
         self._was_a_store = False
 
     async def make(self) -> None:
@@ -65,8 +68,8 @@ class Folder:
             await self._do("write to", self._open, file, name)
             for number, size in enumerate(sizes):
                 async with self._buffers.borrow(size) as buffer:
-                    await fill(number, buffer[:size])
-                    await self._do("write to", file.append, buffer[:size])
+                    await fill(number, piece := buffer[file.size % direct_io.PAGE_BYTES :][:size])
+                    await self._do("write to", file.append, piece)
             await self._do("write to", file.finish)
         finally:
             await in_thread(file.discard)
@@ -78,7 +81,7 @@ class Folder:
 
     async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
         def read(path: Path) -> list[memoryview]:
-            return direct_io.read_ranges(path, ranges, buffer)
+            return direct_io.read_ranges(path, ranges, buffer, direct_io.PAGE_BYTES)
 
         def look() -> list[memoryview] | None:
             with contextlib.suppress(FileNotFoundError):  # A large object never changes, so only a miss can be stale.
@@ -179,7 +182,7 @@ class _Unfinished:
         self._root, self._path = root, path
         self._temporary = path.with_name(f"{_TEMPORARY}{clock.new_name(8)}-{path.name}")
         self._descriptor: int | None = None
-        self._size = 0
+        self.size = 0
 
     def open(self) -> None:
         for folder in _folders_down_to(self._root, self._path):
@@ -189,8 +192,8 @@ class _Unfinished:
 
     def append(self, data: memoryview) -> None:
         assert self._descriptor is not None
-        direct_io.write_all(self._descriptor, data, self._size)
-        self._size += len(data)
+        direct_io.write_all(self._descriptor, data, self.size, direct_io.PAGE_BYTES)
+        self.size += len(data)
 
     def finish(self) -> bool:
         """Return False if the name was taken. NFS says so too when it has repeated a `link` that had succeeded."""
@@ -251,13 +254,19 @@ def _remove_listed(folder: Path, names: Collection[str]) -> None:
 
 
 def _list(folder: Path) -> Listing:
-    listing = Listing({}, [])
-    with os.scandir(folder) as entries:
-        for entry in sorted(entries, key=lambda each: each.name):
-            if entry.is_dir():
-                listing.folders.append(entry.name)
-            elif not _is_temporary(entry.name):
-                listing.sizes[entry.name] = 0
-                with contextlib.suppress(FileNotFoundError):  # The names are of one moment, even if it has gone since.
-                    listing.sizes[entry.name] = entry.stat(follow_symlinks=False).st_size
-    return listing
+    """Each size is a round trip on a shared file system. Lustre reads ahead only for stats in the folder's order."""
+    with os.scandir(folder) as found:
+        entries = list(found)
+        files = [each for each in entries if not (each.is_dir() or _is_temporary(each.name))]
+        first, *rest = (files[start:][:_STATS_IN_TURN] for start in range(0, len(files) or 1, _STATS_IN_TURN))
+        others = [_stat_threads.submit(_sizes, each) for each in rest]
+        sizes = _sizes(first) + [pair for each in others for pair in each.result()]
+    return Listing(dict(sorted(sizes)), sorted(each.name for each in entries if each.is_dir()))
+
+
+def _sizes(files: Sequence[os.DirEntry[str]]) -> list[tuple[str, int]]:
+    sizes = dict.fromkeys((each.name for each in files), 0)
+    for each in files:
+        with contextlib.suppress(FileNotFoundError):  # The names are of one moment, even if it has gone since.
+            sizes[each.name] = each.stat(follow_symlinks=False).st_size
+    return list(sizes.items())

@@ -38,9 +38,14 @@ def mount_of(folder: str) -> Mount:
     for line in _MOUNTS.read_text(errors="replace").splitlines():
         if line.split(" ")[2] == number:
             kind, source, options = line.partition(" - ")[2].split(" ", 2)
-            source += "".join(each for each in options.split(",") if each.startswith("upperdir="))  # of an overlay
+            if kind.startswith("nfs"):  # A container's bind mount shows a longer path on the server.
+                source = source.partition(":/")[0]
+            elif kind == "overlay":
+                source = "".join(each for each in options.split(",") if each.startswith("upperdir=")) or number
+            elif kind == "tmpfs":
+                source = number
             is_in_doubt = kind.partition(".")[0] == "fuse" and kind not in _EXCLUSIVE_FUSE
             if is_in_doubt and not Path(folder, layout.voucher(kind)).exists():
                 return Mount(kind, source, f"{_BOOT.read_text().strip()} {number}")
             return Mount(kind, source)
-    return Mount()  # A subvolume of btrfs has a number of its own.
+    return Mount("", number)  # A subvolume of btrfs has a number of its own.

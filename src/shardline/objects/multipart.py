@@ -42,7 +42,10 @@ def _ask(store: S3Store, method: Literal["GET", "DELETE"], key: str, query: dict
     # obstore appends an object's name. That becomes the value of a parameter beginning with "x-", which S3 ignores.
     url = f"{root}{quote(key)}?{urlencode(query, quote_via=quote)}&x-name="
     given: Any = {name: value for name, value in store.config.items() if "endpoint" not in name}
-    aimed = S3Store(config=given, aws_endpoint_url_s3=url, virtual_hosted_style_request=True)
+    source = store.credential_provider
+    aimed = S3Store(
+        config=given, aws_endpoint_url_s3=url, virtual_hosted_style_request=True, credential_provider=source
+    )
     request = urllib.request.Request(obstore.sign(aimed, method, "x", _VALID), method=method)
     with urllib.request.urlopen(request, timeout=_SILENCE_SECONDS) as answer:
         return bytes(answer.read())

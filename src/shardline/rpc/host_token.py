@@ -8,39 +8,58 @@ any of that cannot call the agent, and starts its own.
 import contextlib
 import hmac
 import os
-import secrets
-import stat
-import tempfile
+from collections.abc import Mapping
 from pathlib import Path
 
 from shardline.errors import AuthenticationError, ShardlineError, StorageError
-from shardline.objects import layout
+from shardline.objects import layout, profiles
 from shardline.objects.address import has_servers, is_folder
+from shardline.objects.mounts import mount_of
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import token_from_environment
+from shardline.rpc.users_key import keep_key, key_path, users_key
 from shardline.runtime.files import make_durable_directory
 
 AGENT_TOKEN_VARIABLE = "SHARDLINE_AGENT_TOKEN"
 """Takes the place of the derived token, for a service agent that lives in another container than its workers."""
 
-_KEYS = Path("/dev/shm")
-_KEY_BYTES = 32
 _PROVIDERS = {"s3": ("AWS_",), "gs": ("GOOGLE_", "SERVICE_ACCOUNT"), "az": ("AZURE_", "IDENTITY_")}
-_ACCESS = ("KEY", "TOKEN", "SECRET", "CREDENTIAL", "ACCOUNT", "ROLE", "CLIENT", "TENANT", "SIGNATURE", "REGION")
+_ACCESS = (
+    "KEY",
+    "TOKEN",
+    "SECRET",
+    "CREDENTIAL",
+    "ACCOUNT",
+    "ROLE",
+    "CLIENT",
+    "TENANT",
+    "SIGNATURE",
+    "REGION",
+    "PROFILE",
+    "CONFIG_FILE",
+)
 _PLACE = ("ENDPOINT", "ACCOUNT_NAME", "BASE_URL")
 """The variables with these words say which server has the bucket. Others, such as AWS_BATCH_JOB_ID, do not matter."""
 _TERMS = ("SERVER_SIDE_ENCRYPTION", "REQUEST_PAYER")
 """A bucket may refuse requests without these. Where a job does not set them, its agent's own apply."""
+_FILES = (
+    *("AWS_CA_BUNDLE", "AWS_CONFIG_FILE", "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", "AWS_SHARED_CREDENTIALS_FILE"),
+    *("AWS_WEB_IDENTITY_TOKEN_FILE", "AZURE_FEDERATED_TOKEN_FILE", "GOOGLE_APPLICATION_CREDENTIALS"),
+    *("GOOGLE_SERVICE_ACCOUNT", "GOOGLE_SERVICE_ACCOUNT_PATH", "SERVICE_ACCOUNT", "SSL_CERT_FILE"),
+)
 
 
-def host_token(store: str) -> str:
-    """`store` is canonical. A missing folder is made."""
+def host_token(store: str, is_agent: bool = False) -> str:
+    """`store` is canonical. A missing folder is made. An agent goes on to keep the key that its token comes from."""
     if has_servers(store):
         return job_token(token_from_environment())
     if named := os.environ.get(AGENT_TOKEN_VARIABLE):
         return job_token(named)
     access = _folder_access(store) if is_folder(store) else _variables(store, _ACCESS + _PLACE)
-    return job_token(hmac.digest(_users_key(), repr(access).encode(), "sha256").hex())
+    key = _users_key()
+    if is_agent:
+        keep_key(key)
+    return job_token(hmac.digest(key, repr(access).encode(), "sha256").hex())
 
 
 def refusal_to_write(store: str, run: str, is_archive: bool = False) -> ShardlineError | None:
@@ -74,18 +93,22 @@ def lasting_identity(store: str, token: str) -> object:
 
 def access_variables(store: str) -> dict[str, str]:
     """They keep their order, since the last of two names for one setting counts."""
-    found = dict(_variables(store, _ACCESS + _PLACE + _TERMS))
-    return {name: found[name] for name in os.environ if name in found}
+    return _named(_settings(store), store, _ACCESS + _PLACE + _TERMS)
+
+
+def absolute_paths() -> dict[str, str]:
+    """The variables that name files for a bucket's client, in a form that holds in an agent's working folder too."""
+    return {name: os.path.abspath(os.path.expanduser(path)) for name in _FILES if (path := os.environ.get(name))}
 
 
 def take_access_variables(store: str) -> dict[str, str]:
-    """Return the store's, and remove every provider's from the environment. Call this before any thread starts.
+    """Return the store's, and remove every provider's from the environment. Call this before any thread reads it.
 
     obstore reads from there whatever it is not given, and would mix an agent's endpoint or key with a job's.
     """
     own = access_variables(store)
     for provider in _PROVIDERS:
-        for name, _ in _variables(provider, _ACCESS + _PLACE):
+        for name in _named(os.environ, provider, _ACCESS + _PLACE).keys() - profiles.FILES.keys():
             del os.environ[name]
     return own
 
@@ -95,31 +118,29 @@ def _folder_access(folder: str) -> object:
     with contextlib.suppress(OSError):  # the agent meets the same error, and explains it
         if not os.path.isdir(folder):
             make_durable_directory(Path(folder))
-        status = os.stat(folder)
-        return status.st_dev, status.st_ino, os.access(folder, os.W_OK)
+        return mount_of(folder).source, os.stat(folder).st_ino, os.access(folder, os.W_OK)
     return None
 
 
 def _variables(store: str, words: tuple[str, ...]) -> list[tuple[str, str]]:
-    providers = (each for each in os.environ.items() if each[0].startswith(_PROVIDERS.get(store[:2], ())))
-    return sorted((name, value) for name, value in providers if any(word in name for word in words))
+    return sorted(_named(_settings(store), store, words).items())
+
+
+def _settings(store: str) -> dict[str, str]:
+    variables = os.environ | absolute_paths()
+    return profiles.with_profile(variables) if store.startswith("s3:") else variables
+
+
+def _named(variables: Mapping[str, str], store: str, words: tuple[str, ...]) -> dict[str, str]:
+    of_provider = (name for name in variables if name.startswith(_PROVIDERS.get(store[:2], ())))
+    return {name: variables[name] for name in of_provider if any(word in name for word in words)}
 
 
 def _users_key() -> bytes:
-    path = _KEYS / f"shardline-key-{os.geteuid()}"
     try:
-        if not os.path.lexists(path):
-            with tempfile.NamedTemporaryFile(dir=_KEYS, buffering=0) as new, contextlib.suppress(FileExistsError):
-                new.write(secrets.token_bytes(_KEY_BYTES))
-                os.link(new.name, path)
-        with open(os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK), "rb") as file:
-            status, key = os.fstat(file.fileno()), file.read(_KEY_BYTES)
-        if status.st_uid == os.geteuid() and not stat.S_IMODE(status.st_mode) & 0o077 and len(key or b"") == _KEY_BYTES:
-            return key
-        trouble = "it is not a key that only this user can open"
+        return users_key()
     except OSError as error:
-        trouble = str(error.strerror)
-    raise AuthenticationError(
-        f"Workers and their agent know each other by {path}, which cannot be used: {trouble}. Mend that, or set "
-        f"{AGENT_TOKEN_VARIABLE} to a random secret that all workers of the host share."
-    )
+        raise AuthenticationError(
+            f"Workers and their agent know each other by {key_path()}, which cannot be used: {error.strerror}. Mend "
+            f"that, or set {AGENT_TOKEN_VARIABLE} to a random secret that all workers of the host share."
+        ) from None

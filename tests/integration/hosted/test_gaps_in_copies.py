@@ -93,7 +93,7 @@ class Refuser(BaseHTTPRequestHandler):
         pass
 
 
-@beside_a_control("source", "variable", "profile", reason="Only the environment is read.")
+@pytest.mark.parametrize("source", ["variable", "profile"])
 def test_a_bucket_s_settings_may_come_from_a_profile(tmp_path, monkeypatch, source):
     """The region shows it. Without a key in the environment, the client would call the cloud's metadata service."""
     for name in [name for name in os.environ if name.startswith("AWS_")]:
@@ -114,7 +114,7 @@ def test_a_bucket_s_settings_may_come_from_a_profile(tmp_path, monkeypatch, sour
         finally:
             server.shutdown()
     (region,) = {re.search(rf"Credential={KEY}/\d+/([^/]+)/", each)[1] for each in server.signatures}
-    demand(region == "eu-west-3", f"the request is signed for {region}")
+    assert region == "eu-west-3"
 
 
 @beside_a_control("is_elsewhere", False, True, reason="No setting gives a target its own endpoint or key.")

@@ -96,7 +96,7 @@ def test_the_token_is_not_stored_and_a_door_without_the_stored_key_is_not_believ
 def test_an_agent_answers_no_caller_that_lacks_its_users_key(folder, tmp_path, monkeypatch):
     with folder.launch("run", 1):
         address = agent_address(folder.store, "host-0", host_token.host_token(folder.store))
-        monkeypatch.setattr(host_token, "_KEYS", tmp_path)  # as in another container
+        monkeypatch.setattr("shardline.rpc.users_key._KEYS", tmp_path)  # as in another container
         theirs = host_token.host_token(folder.store)
         with unix_socket() as sock:
             host_proof.connect(sock, address)
@@ -107,7 +107,7 @@ def test_an_agent_answers_no_caller_that_lacks_its_users_key(folder, tmp_path, m
 
 
 def test_a_key_that_others_can_read_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr(host_token, "_KEYS", tmp_path)
+    monkeypatch.setattr("shardline.rpc.users_key._KEYS", tmp_path)
     host_token.host_token("s3://bucket")
     (key,) = tmp_path.iterdir()
     assert key.stat().st_mode & 0o777 == 0o600

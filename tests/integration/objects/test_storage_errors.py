@@ -5,6 +5,7 @@ import errno
 import itertools
 import os
 import random
+import re
 import subprocess
 import sys
 import threading
@@ -110,6 +111,49 @@ def test_reads_make_fewer_requests_once_the_server_has_throttled(bucket, proxy):
     run(bucket, script, patience_seconds=0)
 
 
+def test_reads_keep_their_streams_after_a_throttled_write_and_regain_them_later(bucket, proxy, monkeypatch):
+    monkeypatch.setattr("shardline.objects.bucket._THROTTLED_SECONDS", 3600)
+
+    async def script(objects, keeper):
+        segment = await save(keeper, LARGE)
+        for call in objects.create("a", b""), objects.get("a"):
+            proxy.meddle, requests = lambda *_: SLOW_DOWN, []
+            with pytest.raises(UnavailableError, match="SlowDown"):
+                await call
+            proxy.meddle = lambda _, path, requests=requests: requests.append(path)
+            assert await load(keeper, segment) == LARGE and len(requests) == 5
+            monkeypatch.setattr("shardline.objects.bucket._THROTTLED_SECONDS", 0)
+
+    run(bucket, script, patience_seconds=0)
+
+
+@pytest.mark.parametrize(("silences", "uploads"), [(1, 1), (3, 2)])
+def test_a_part_that_gets_no_answer_is_repeated_alone_and_then_with_more_time(
+    bucket, proxy, monkeypatch, silences, uploads
+):
+    monkeypatch.setattr("shardline.objects.pace.BOUNDS_SECONDS", (4.0, 8.0))
+    asked, has_ended = [], threading.Event()
+
+    def meddle(_, path):
+        asked.append(path)
+        if "partNumber=2" in path and sum("partNumber=2" in each for each in asked) <= silences:
+            has_ended.wait(120)
+
+    async def fill(*_):
+        pass
+
+    async def script(objects, _):
+        (pace := objects._objects._pace).note(5 * MIB, 0.01)
+        pace.note, proxy.meddle = lambda *_: None, meddle
+        await objects.put("run/a", [5 * MIB] * 2, fill)
+        assert sum("?uploads" in each for each in asked) == uploads and pace.bound(5 * MIB) == 4 * uploads
+
+    try:
+        run(bucket, script, patience_seconds=30)
+    finally:
+        has_ended.set()
+
+
 def test_an_upload_whose_completion_goes_unanswered_is_repeated(bucket, proxy):
     fates = iter([LOSE_ANSWER])
     proxy.meddle = lambda method, path: next(fates, None) if method == "POST" and "uploadId" in path else None
@@ -191,7 +235,7 @@ def test_a_missing_bucket_is_not_taken_for_an_empty_one(bucket, opening):
 
 def test_missing_credentials_are_named(bucket, proxy, monkeypatch):
     monkeypatch.setenv("AWS_METADATA_ENDPOINT", proxy.endpoint)
-    for name in [name for name in os.environ if name.startswith("AWS_") and "ENDPOINT" not in name]:
+    for name in [name for name in os.environ if re.match("AWS_(?!.*(ENDPOINT|FILE))", name)]:
         monkeypatch.delenv(name)
     asked = []
     proxy.meddle = lambda _, path: asked.append(path) or (404, "NotACloud")
@@ -202,7 +246,14 @@ def test_missing_credentials_are_named(bucket, proxy, monkeypatch):
 
 @pytest.mark.parametrize(
     "answer",
-    [(404, "NoRoute"), (400, "ThrottlingException"), (400, "KMS.ThrottlingException"), (400, "InvalidBlockList")],
+    [
+        (404, "NoRoute"),
+        (400, "ThrottlingException"),
+        (400, "KMS.ThrottlingException"),
+        (400, "InvalidBlockList"),
+        (400, "InvalidIdentityToken"),
+        (400, "IDPCommunicationError"),
+    ],
 )
 def test_a_passing_refusal_is_neither_a_loss_nor_a_failure(bucket, proxy, answer):
     async def script(objects, keeper):

@@ -59,9 +59,9 @@ class _Buffer:
 
     def cut(self, sizes: Sequence[int], position: int = 0) -> tuple[Bytes, list[Bytes]]:
         """Return memory that lies in its pages as a file's does from `position` on, whole and in these parts."""
-        if len(self._memory) < (size := sum(sizes)) + direct_io.ALIGNMENT:
-            self._memory = np.empty(max(size, BATCH_BYTES) + direct_io.ALIGNMENT, np.uint8)
-        whole = self._memory[(position - self._memory.ctypes.data) % direct_io.ALIGNMENT :][:size]
+        if len(self._memory) < (size := sum(sizes)) + direct_io.PAGE_BYTES:
+            self._memory = np.empty(max(size, BATCH_BYTES) + direct_io.PAGE_BYTES, np.uint8)
+        whole = self._memory[(position - self._memory.ctypes.data) % direct_io.PAGE_BYTES :][:size]
         return whole, np.split(whole, np.cumsum(sizes)[:-1])
 
 
@@ -138,6 +138,6 @@ def _write(path: Path, data: Bytes, position: int, conversions: Sequence[Future[
     for conversion in conversions:
         conversion.result()
     with path.open("r+b", buffering=0) as file:
-        direct_io.write_all(file.fileno(), data.data, position)
+        direct_io.write_all(file.fileno(), data.data, position, direct_io.PAGE_BYTES)
         if is_last:
             os.fsync(file.fileno())

@@ -7,6 +7,7 @@ from shardline.errors import DataLossError
 from shardline.format.records import SaveId
 from shardline.format.segments import RECORDS_BYTES_MAX, Blocks, Decoded, Segment, decode, runs_of
 from shardline.limits import BLOCK_BYTES
+from shardline.native import direct_io
 from shardline.objects import layout
 from shardline.objects.interface import Objects
 from shardline.protocol.restore_api import Placement
@@ -24,7 +25,7 @@ class ObjectReader(CountingReader):
     def __init__(self, objects: Objects) -> None:
         super().__init__()
         self._objects = objects
-        self._buffers = Buffers(EXTENTS_AT_ONCE, RECORDS_BYTES_MAX)  # A section's records are whole pages.
+        self._buffers = Buffers(EXTENTS_AT_ONCE, RECORDS_BYTES_MAX + 2 * direct_io.PAGE_BYTES)
 
     @property
     def last_heard(self) -> float:

@@ -6,7 +6,8 @@ look. Each try lists the files, then reads the newest record, and deletes those 
 
 import asyncio
 import logging
-from collections import defaultdict
+import math
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import chain
@@ -25,6 +26,8 @@ log = logging.getLogger(__name__)
 _SAVES_AT_ONCE = 4
 _SERIALS_MAX = 100
 """Two records that are further apart than this are not compared. A listing then costs less than trying each serial."""
+_EMPTY_MAX = 16
+"""A listing's dead saves are left once so many have been empty. Some servers list an emptied folder for ever."""
 _LOOK_SECONDS_MIN, _LOOK_SECONDS_MAX = 30.0, 600.0
 """How long after a deletion a listing looks for what a late writer has added. The pause doubles while none is made."""
 
@@ -51,6 +54,8 @@ class Sweeper:
         self._doomed = defaultdict[str, set[int]](set)
         self._unlisted: set[str] = set()
         """The runs that may have dead saves of which `_doomed` knows nothing."""
+        self._times_empty = defaultdict[str, Counter[int]](Counter)
+        """By run and serial, of the dead saves that are still listed."""
         self._sweeping = asyncio.Lock()
         self._changed = Notifier()
         self._look_seconds = _LOOK_SECONDS_MIN
@@ -76,7 +81,7 @@ class Sweeper:
 
     async def sweep_all(self) -> None:
         self._unlisted.update(self._serials)
-        await self._sweep()
+        await self._sweep(math.inf)
 
     def _has_work(self) -> bool:
         return bool(self._unlisted or self._doomed)
@@ -102,22 +107,40 @@ class Sweeper:
             self._unlisted.update(self._serials)
             self._changed.fire()
 
-    async def _sweep(self) -> None:
+    async def _sweep(self, empty_max: float = _EMPTY_MAX) -> None:
         async with self._sweeping:
             unlisted, self._unlisted = self._unlisted, set()
             doomed, self._doomed = self._doomed, defaultdict(set)
-            for run in sorted(unlisted):
-                doomed[run] |= await self._list_dead(run)
             if tries := [partial(self._delete, run, each) for run in sorted(doomed) for each in sorted(doomed[run])]:
                 self._look_seconds = _LOOK_SECONDS_MIN
                 await run_all(map(self._repeat, tries), _SAVES_AT_ONCE)
             for run in sorted(unlisted):
+                await self._delete_listed(run, empty_max)
                 await self._abort_uploads(run)
 
-    async def _delete(self, run: str, serial: int) -> None:
+    async def _delete_listed(self, run: str, empty_max: float) -> None:
+        """Those that were empty least often come first, and of these the newest, where a late write is likeliest."""
+        dead, before = await self._list_dead(run), self._times_empty[run]
+        self._times_empty[run] = times = Counter({serial: before[serial] for serial in dead & before.keys()})
+        empty = set[int]()
+
+        async def visit(serial: int) -> None:
+            if len(empty) >= empty_max:
+                return
+            if await self._repeat(partial(self._delete, run, serial)):
+                self._look_seconds = _LOOK_SECONDS_MIN
+            else:
+                empty.add(serial)
+                times[serial] += 1
+
+        await run_all(map(visit, sorted(dead, key=lambda serial: (times[serial], -serial))), _SAVES_AT_ONCE)
+
+    async def _delete(self, run: str, serial: int) -> bool:
+        """Say whether the save had any object."""
         listing = await self._objects.list(folder := layout.save(run, serial))
         if (await self._look(run)).serials.declares_dead(serial):
             await self._objects.delete_listed(folder, listing.sizes)
+        return bool(listing.sizes)
 
     async def _list_dead(self, run: str) -> set[int]:
         names = (await self._objects.list(layout.saves(run))).folders

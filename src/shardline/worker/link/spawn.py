@@ -21,7 +21,7 @@ from shardline.rpc import host_proof
 from shardline.rpc.auth.tls import tls_environment
 from shardline.rpc.host_address import describe_nearest_service, service_address
 from shardline.rpc.host_channel import LISTENER_VARIABLE, agent_address, unix_socket
-from shardline.rpc.host_token import token_variable
+from shardline.rpc.host_token import absolute_paths, token_variable
 from shardline.worker.logs import log
 
 # With this, workers never start an agent that would die with their job. It is off because a host without the service
@@ -180,7 +180,7 @@ def _last_words(host: str) -> str:
 
 def _start_agent(listener: socket.socket, store: str, host: str, token: str) -> None:
     command = [sys.executable, "-m", "shardline", "agent", "--store", store, "--host", host]
-    environment = os.environ | tls_environment() | {token_variable(store): token}
+    environment = os.environ | tls_environment() | absolute_paths() | {token_variable(store): token}
     if search_path := os.environ.get("PYTHONPATH"):
         environment["PYTHONPATH"] = os.pathsep.join(map(os.path.abspath, search_path.split(os.pathsep)))
     with (
