@@ -25,10 +25,9 @@ VERSION_TESTS := tests/unit/test_exits.py tests/unit/test_closing.py tests/integ
 
 # The simulator makes about 60 faults a seed.
 SEEDS ?= 10000
-FIRST ?= 0
 
 .PHONY: rest-real rest-simulated
-.PHONY: demo test-unit test test-all test-trainers test-pythons environments simulate simulate-coverage faults slurm wheel
+.PHONY: demo test-unit test test-all test-trainers test-pythons environments simulate simulate-coverage faults faults-short slurm wheel
 
 demo: .venv/installed
 	$(BIN)/shardline demo
@@ -75,18 +74,21 @@ test-pythons: $(OTHER_PYTHONS:%=.venv-%/installed)
 environments: .venv/installed-dev .venv-trainers/installed $(OTHER_PYTHONS:%=.venv-%/installed)
 
 simulate: .venv/installed
-	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS) --first $(FIRST)
+	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS) $(FIRST:%=--first %)
 
 # Which lines of the servers those seeds run. Try SEEDS=1000.
 simulate-coverage: .venv/installed
-	PYTHONPATH=tests $(BIN)/python -m simulation coverage $(SEEDS) --first $(FIRST)
+	PYTHONPATH=tests $(BIN)/python -m simulation coverage $(SEEDS) $(FIRST:%=--first %)
 
 # OPTIONS="--faults N --saves N" and SEEDS change the lengths. Much shorter runs miss their floors, and do not level off.
-# FIRST moves the seeds of the simulator and of the history checker alike, and those of the trainers' differential tests.
+# Each run draws fresh seeds for all its checks, and prints the FIRST that repeats them.
 faults: .venv/installed-dev .venv-trainers/installed
 	$(GET_ETCD)
 	$(GET_MINIO)
-	$(BIN)/python tests/support/long_checks.py --first $(FIRST) $(OPTIONS)
+	$(BIN)/python tests/support/long_checks.py $(FIRST:%=--first %) $(OPTIONS)
+
+faults-short:
+	$(MAKE) --no-print-directory faults OPTIONS=--short
 
 # It needs root and a real Slurm, and says why it is skipped on a machine that lacks them.
 slurm: .venv/installed-dev

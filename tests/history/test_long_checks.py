@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from long_checks import Check, lanes, run_all
+from long_checks import Check, lanes, run_all, short_lanes
 
 
 def ending(name: str, exit_code: int) -> Check:
@@ -28,6 +28,11 @@ def test_first_moves_every_seed(tmp_path: Path) -> None:
     assert "FIRST=700" in commands[0] and "--first=700" in commands[1]
     assert any({"--hypothesis-profile=random", "--hypothesis-seed=700"} <= set(argv) for argv in commands)
     assert [argv[argv.index("--seed") + 1] for argv in commands if "--seed" in argv] == ["701", "703", "701", "701"]
+
+
+def test_first_moves_every_seed_of_the_short_form(tmp_path: Path) -> None:
+    first, second = ([check for lane in short_lanes(tmp_path, n) for group in lane for check in group] for n in (0, 9))
+    assert len(first) == 7 and all(one.argv != other.argv for one, other in zip(first, second, strict=True))
 
 
 def test_checks_that_all_pass_exit_with_0(tmp_path: Path) -> None:

@@ -1,16 +1,19 @@
 """Runs every long fault check that fits on one machine, side by side, and ends with a table of them.
 
-This is `make faults`. It is sized for 32 cores. Each check runs once, and its output goes to a log of its own.
+This is `make faults`, which is sized for 32 cores, and `make faults-short`, which is sized for 20 minutes on 16.
+Each check runs once, and its output goes to a log of its own.
 """
 
 import argparse
 import os
+import secrets
 import signal
 import subprocess
 import sys
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -19,6 +22,8 @@ _SUMMARY_CHARACTERS_MAX = 100
 _DIFFERENTIAL = ".venv-trainers/bin/pytest", "--numprocesses", "6", "tests/trainers", "-k", "differential"
 _RARE_BUGS = "-m", "simulation", "planted", "stale-surveys-trusted", "stranger-elected", "--no-cases", "--seeds=10000"
 _PROPERTIES = "-m", "pytest", "-m", "hypothesis", "--hypothesis-profile=random", "tests"
+_IDLY = "chrt", "--idle", "0"
+_SHORT_SEEDS = 1000
 
 
 class Check(NamedTuple):
@@ -44,35 +49,60 @@ def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[Lane]:
     Real processes have deadlines to meet, and the simulator has none, so it gets only the cores that they leave.
     A run of the history checker has six stores and keeps all cores busy, so it has its turn alone.
     """
-
-    def history(name: str, *options: str) -> Check:
-        argv = [sys.executable, "-m", "history", "run", "--out", str(out / name), "--faults", str(faults), *options]
-        return Check(name, argv)
+    history = partial(_history, out, faults)
 
     def soak(name: str, *options: str) -> Check:
         return Check(name, [sys.executable, "-m", "benchmarks.failures.soak", "--saves", str(saves), *options])
 
-    with_domains = ",".join(["domains-sqlite", "domains-etcd"] * 3)
-    idly = "chrt", "--idle", "0"
-    simulate = [*idly, "make", "--silent", "--no-print-directory", "simulate", f"FIRST={first}"]
     return [
+        [[_simulator(first)], [Check("planted-bugs", [*_IDLY, sys.executable, *_RARE_BUGS, f"--first={first}"])]],
         [
-            [Check("simulator", simulate)],
-            [Check("planted-bugs", [*idly, sys.executable, *_RARE_BUGS, f"--first={first}"])],
-        ],
-        [
-            [history("history-seed-1", "--seed", str(first + 1))],
-            [history("history-seed-3", "--seed", str(first + 3), "--outages", "3")],
-            [history("history-domains", "--seed", str(first + 1), "--catalogs", with_domains, "--low-limits")],
-            [history("history-serverless", "--seed", str(first + 1), "--catalogs", ",".join(["folder", "bucket"] * 3))],
+            [history("history-seed-1", first + 1, ["sqlite", "etcd"] * 3)],
+            [history("history-seed-3", first + 3, ["sqlite", "etcd"] * 3, "--outages", "3")],
+            [history("history-domains", first + 1, ["domains-sqlite", "domains-etcd"] * 3, "--low-limits")],
+            [history("history-serverless", first + 1, ["folder", "bucket"] * 3)],
             [
-                Check("trainers", ["env", f"SHARDLINE_DIFFERENTIAL_SEEDS={first}:96", *_DIFFERENTIAL]),
-                Check("properties", [sys.executable, *_PROPERTIES, f"--hypothesis-seed={first}"]),
+                *_trainers_and_properties(first, 96),
                 soak("soak-sqlite"),
                 soak("soak-warm", "--warm"),
                 soak("soak-etcd", "--etcd", "3"),
             ],
         ],
+    ]
+
+
+def short_lanes(out: Path, first: int) -> list[Lane]:
+    """It has one store of each kind. It lacks the soaks, which need their length, and the search for planted bugs."""
+    return [
+        [[_simulator(first, f"SEEDS={_SHORT_SEEDS}")]],
+        [
+            [
+                _history(out, 75, "history-outage", first + 1, ["sqlite"], "--outages", "1", "--outage-seconds", "60"),
+                _history(out, 75, "history-domains", first + 2, ["domains-etcd"], "--low-limits"),
+            ],
+            [
+                _history(out, 50, "history-folder", first + 3, ["folder"]),
+                _history(out, 50, "history-bucket", first + 4, ["bucket"]),
+            ],
+            _trainers_and_properties(first, 6),
+        ],
+    ]
+
+
+def _simulator(first: int, *settings: str) -> Check:
+    argv = [*_IDLY, "make", "--silent", "--no-print-directory", "simulate", f"FIRST={first}", *settings]
+    return Check("simulator", argv)
+
+
+def _history(out: Path, faults: int, name: str, seed: int, stores: Sequence[str], *options: str) -> Check:
+    argv = [sys.executable, "-m", "history", "run", "--out", str(out / name), "--faults", str(faults)]
+    return Check(name, [*argv, "--seed", str(seed), "--catalogs", ",".join(stores), *options])
+
+
+def _trainers_and_properties(first: int, seeds: int) -> list[Check]:
+    return [
+        Check("trainers", ["env", f"SHARDLINE_DIFFERENTIAL_SEEDS={first}:{seeds}", *_DIFFERENTIAL]),
+        Check("properties", [sys.executable, *_PROPERTIES, f"--hypothesis-seed={first}"]),
     ]
 
 
@@ -117,11 +147,13 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", type=int, default=1000, help="in each run of the history checker")
     parser.add_argument("--saves", type=int, default=1000, help="in each soak")
-    parser.add_argument("--first", type=int, default=0, help="is added to every seed")
+    parser.add_argument("--short", action="store_true", help="a fixed choice of shorter checks")
+    parser.add_argument("--first", type=int, help="is added to every seed; by default it is drawn anew")
     parser.add_argument("--out", type=Path, default=_ROOT / "build" / "faults" / time.strftime("%Y%m%d-%H%M%S"))
     options = parser.parse_args()
-    out = options.out.resolve()
-    return run_all(lanes(out, options.faults, options.saves, options.first), out)
+    out, first = options.out.resolve(), secrets.randbelow(10**9) if options.first is None else options.first
+    print(f"To run these seeds again, give FIRST={first}.")
+    return run_all(short_lanes(out, first) if options.short else lanes(out, options.faults, options.saves, first), out)
 
 
 if __name__ == "__main__":
