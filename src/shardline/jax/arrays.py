@@ -1,5 +1,6 @@
 """Where the parts of a JAX array are, and how an array is built from restored parts."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from functools import lru_cache
@@ -7,6 +8,8 @@ from typing import Any, NamedTuple
 
 import jax
 import jax.numpy as jnp
+from jax.experimental.layout import Format, Layout
+from jax.sharding import NamedSharding, PartitionSpec, SingleDeviceSharding
 from numpy.typing import NDArray
 
 from shardline import InvalidInputError
@@ -39,9 +42,27 @@ def _is_of_keys(dtype: Any) -> bool:
 
 
 def stored_type(leaf: Any) -> tuple[tuple[int, ...], Any]:
-    """Return the shape and dtype that the checkpoint has for this array. A typed key is stored as its integers."""
+    """Return the shape and dtype that the checkpoint has for this array.
+
+    A typed key is stored as its integers. An unreduced array is a sum that is yet to be taken, and is stored as its
+    terms along a new first axis, since adding them sooner than the program does would round otherwise.
+    """
     stored = _key_data_type(leaf.shape, leaf.dtype) if is_key(leaf) else leaf
+    if axes := unreduced_axes(leaf.sharding):
+        return (math.prod(leaf.sharding.mesh.shape[each] for each in axes), *stored.shape), stored.dtype
     return stored.shape, stored.dtype
+
+
+def unreduced_axes(sharding: Any) -> tuple[str, ...]:
+    if not (isinstance(sharding, NamedSharding) and sharding.spec.unreduced):
+        return ()
+    return tuple(each for each in sharding.mesh.axis_names if each in sharding.spec.unreduced)
+
+
+def layout_of(leaf: Any) -> Layout | None:
+    """A struct may leave it open."""
+    layout = None if is_key(leaf) else leaf.format.layout
+    return layout if isinstance(layout, Layout) else None
 
 
 def sharding_of(name: str, leaf: Any) -> jax.sharding.Sharding:
@@ -59,7 +80,7 @@ def sharding_of(name: str, leaf: Any) -> jax.sharding.Sharding:
 def local_boxes(sharding: jax.sharding.Sharding, shape: tuple[int, ...]) -> Mapping[Box, Holder]:
     """Return each box that this process holds once, however many of its devices have a copy."""
     holders, rank = defaultdict(list), jax.process_index()
-    for device, index in sharding.devices_indices_map(shape).items():
+    for device, index in _as_stored(sharding).devices_indices_map(shape).items():
         holders[_box_at(index, shape)].append(device)
     boxes = {}
     for box, devices in holders.items():
@@ -74,6 +95,12 @@ def local_data(leaf: jax.Array) -> dict[jax.Device, jax.Array]:
     return {shard.device: shard.data for shard in stored.addressable_shards}
 
 
+def _as_stored(sharding: Any) -> jax.sharding.Sharding:
+    if axes := unreduced_axes(sharding):
+        return NamedSharding(sharding.mesh, PartitionSpec(axes, *sharding.spec.partitions))
+    return sharding
+
+
 def assemble(
     like: Any, sharding: jax.sharding.Sharding, part_at: Callable[[Box], NDArray[Any]], was_strong: bool
 ) -> jax.Array:
@@ -81,15 +108,25 @@ def assemble(
 
     But what was saved with a strong type stays strong, since a weak array often turns so in the job's first step.
     """
-    shape, dtype = stored_type(like)
+    (shape, dtype), kind = stored_type(like), sharding.memory_kind
     is_committed = like.committed if isinstance(like, jax.Array) else like.sharding is not None
-    if is_committed or len(sharding.device_set) > 1:
+    if unreduced_axes(sharding):
+        places = _as_stored(sharding).addressable_devices_indices_map(shape).items()
+        terms = [
+            jax.device_put(part_at(_box_at(index, shape))[0], SingleDeviceSharding(device, memory_kind=kind))
+            for device, index in places
+        ]
+        array = jax.make_array_from_single_device_arrays(like.shape, sharding, terms, dtype=dtype)
+    elif len(sharding.device_set) > 1 or not sharding.is_fully_addressable:
         array = jax.make_array_from_callback(shape, sharding, lambda index: part_at(_box_at(index, shape)), dtype)
-    else:  # JAX may move such an array to the devices of any computation that uses it, and refuses that for others.
-        array = jax.device_put(part_at(Box((0,) * len(shape), shape)))
+    else:  # JAX may move an uncommitted array to the devices of any computation that uses it.
+        array = jax.device_put(part_at(Box((0,) * len(shape), shape)), sharding if is_committed else None)
     if is_key(like):
         return jax.random.wrap_key_data(array, dtype=like.dtype)
-    return _weakly_typed(array) if like.weak_type and not was_strong else array
+    wanted = Format(layout_of(like) or array.format.layout, array.sharding)
+    if like.weak_type and not was_strong:
+        array = _weakly_typed(array)
+    return array if array.format == wanted else jax.device_put(array, wanted)
 
 
 @jax.jit

@@ -3,6 +3,7 @@
 import copy
 from collections.abc import Mapping
 from dataclasses import replace
+from functools import partial
 from typing import Any, Unpack
 
 import jax
@@ -10,7 +11,16 @@ import numpy as np
 
 from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, Shard
 from shardline.adapter import Contents
-from shardline.jax.arrays import Box, assemble, is_array, local_boxes, local_data, sharding_of, stored_type
+from shardline.jax.arrays import (
+    Box,
+    assemble,
+    is_array,
+    local_boxes,
+    local_data,
+    sharding_of,
+    stored_type,
+    unreduced_axes,
+)
 from shardline.jax.tree import Grown
 
 
@@ -59,9 +69,12 @@ def _room_for(name: str, leaf: Any, saved: Any) -> Any:
     if shape == () and saved and not saved.is_array:
         return None
     boxes = local_boxes(sharding_of(name, leaf), shape)
+    if saved and unreduced_axes(leaf.sharding) and saved.shape[1:] == shape[1:] and saved.shape != shape:
+        all_terms = {Box((0, *box.offset[1:]), (saved.shape[0], *box.shape[1:])) for box in boxes}
+        return [Shard(np.zeros(box.shape, dtype), saved.shape, box.offset) for box in sorted(all_terms)]
     if saved and saved.shape != shape and isinstance(leaf, jax.Array):  # `resize` leaves the rest as it is in `like`.
         data = local_data(leaf)
-        return [Shard(np.array(data[holder.device]), shape, box.offset) for box, holder in boxes.items()]
+        return [Shard(np.array(data[at.device]).reshape(box.shape), shape, box.offset) for box, at in boxes.items()]
     return [Shard(np.zeros(box.shape, dtype), shape, box.offset) for box in boxes]
 
 
@@ -77,7 +90,16 @@ def _leaf_from(name: str, leaf: Any, restored: Any, may_round: bool, was_strong:
     if not (isinstance(restored, list) and all(isinstance(each, Shard) for each in restored)):
         raise InvalidInputError(f"{name!r} was saved as {restored!r}, and cannot be restored as {leaf.dtype}.")
     parts = {Box(shard.offset, shard.data.shape): shard.data for shard in restored}
-    return assemble(leaf, sharding_of(name, leaf), parts.__getitem__, was_strong)
+    shape, _ = stored_type(leaf)
+    is_dealt = any(tuple(shard.global_shape) != shape for shard in restored)
+    part_at = partial(_dealt, parts, shape[0]) if is_dealt else parts.__getitem__
+    return assemble(leaf, sharding_of(name, leaf), part_at, was_strong)
+
+
+def _dealt(parts: Mapping[Box, Any], count: int, box: Box) -> Any:
+    """Deal the saved terms of an unreduced array out to another number of devices, so that their sum stays."""
+    terms = next(data for each, data in parts.items() if each.offset[1:] == box.offset[1:])
+    return terms[box.offset[0] :: count].sum(0, terms.dtype, keepdims=True)
 
 
 def _as_shards(number: Any, dtype: Any, may_round: bool) -> list[Shard]:

@@ -90,9 +90,11 @@ def _read(data: dict[OnDevice, jax.Array], transfers: Iterable[Any], deadline: f
             time.sleep(_POLL_SECONDS)
         if time.monotonic() > deadline:
             return False
+        shape = array.shape  # An unreduced array's has one more axis than its data.
         if part and not is_in_host_memory(source):
-            source, part = source[part], ()
-        items = np.asarray(source)
+            source, part = source.reshape(shape)[part], ()
+            shape = source.shape
+        items = np.asarray(source).reshape(shape)
         target.view(items.dtype)[..., 0] = items[part]
     return True
 

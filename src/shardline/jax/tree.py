@@ -4,7 +4,7 @@ from collections.abc import Container, Mapping
 from typing import Any
 
 import jax
-from jax.sharding import NamedSharding, PartitionSpec, SingleDeviceSharding
+from jax.sharding import NamedSharding, SingleDeviceSharding
 
 from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions
 from shardline.adapter import (
@@ -25,6 +25,7 @@ from shardline.adapter import (
     tree_entries,
 )
 from shardline.jax.arrays import is_array, is_key
+from shardline.jax.places import Meshes, Place, meshes_of
 
 _ON_DEVICES, _NONE = "jax", "none"
 
@@ -66,10 +67,11 @@ class StoredTree:
             list(leaves),
             str(structure),
             notes,
-            [(each.sharding, each.dtype, is_key(each) or each.weak_type) for each in arrays.values()],
+            [(each.sharding, each.dtype, is_key(each) or (each.weak_type, each.format)) for each in arrays.values()],
         )
         if self._made[0] != evidence:
-            all_notes = notes | {name: _note_of(leaf) for name, leaf in arrays.items()}
+            meshes = meshes_of(arrays.values())
+            all_notes = notes | {name: _note_of(leaf, meshes) for name, leaf in arrays.items()}
             _record(recorder := Recorder(), all_notes, "", tree)
             self._made = evidence, recorder.entries(lambda: all_notes, None)
         return tree_entries(self._made[1])
@@ -83,8 +85,7 @@ class Grown(Rebuilder):
         leaves, structure = named_leaves(like, self._contents)
         self._held = leaves
         super().__init__(pinned.saved(self._contents, leaves), self._contents.skips_missing)
-        shardings = (leaf.sharding for leaf in leaves.values() if is_array(leaf))
-        self._meshes = {each.mesh.axis_names: each.mesh for each in shardings if isinstance(each, NamedSharding)}
+        self._meshes = meshes_of(filter(is_array, leaves.values()))
         nodes = jax.tree.leaves_with_path(like, lambda node: node is None)
         self._nones = {_name_of(path) for path, node in nodes if node is None}
         grown = self._node("", jax.tree.unflatten(structure, leaves.values()), Mode.CHOSEN)()
@@ -114,7 +115,7 @@ class Grown(Rebuilder):
 
     def can_make_leaf(self, name: str) -> bool:
         match self.saved.notes.get(name):
-            case kind, _, axes, _ if kind == _ON_DEVICES:
+            case kind, _, axes, *_ if kind == _ON_DEVICES:
                 return not axes or axes in self._meshes
             case note:
                 return note == (_NONE,) or (name in self._contents and note != (PLACED,))
@@ -142,9 +143,8 @@ class Grown(Rebuilder):
         if not saved.is_array:
             return PerRank(None) if saved.dtype == PER_RANK else ""
         match note := self.saved.notes.get(name):
-            case kind, is_weak, axes, spec if kind == _ON_DEVICES:
-                sharding = NamedSharding(self._meshes[axes], PartitionSpec(*spec)) if axes else None
-                return jax.ShapeDtypeStruct(saved.shape, saved.dtype, sharding=sharding, weak_type=is_weak)
+            case kind, is_weak, *place if kind == _ON_DEVICES:
+                return Place(*place).struct(saved.shape, saved.dtype, is_weak, self._meshes)
         return blank_array(saved, note)
 
 
@@ -160,12 +160,10 @@ def _record(recorder: Recorder, notes: dict[str, Note], prefix: str, node: Any) 
             _record(recorder, notes, f"{prefix}{key}.", child)
 
 
-def _note_of(leaf: Any) -> Note:
-    sharding = leaf.sharding
-    if is_key(leaf) or not isinstance(sharding, NamedSharding | SingleDeviceSharding):
+def _note_of(leaf: Any, meshes: Meshes) -> Note:
+    if is_key(leaf) or not isinstance(leaf.sharding, NamedSharding | SingleDeviceSharding):
         return (PLACED,)
-    place = (sharding.mesh.axis_names, tuple(sharding.spec)) if isinstance(sharding, NamedSharding) else ((), ())
-    return _ON_DEVICES, leaf.weak_type, *place
+    return _ON_DEVICES, leaf.weak_type, *Place.of(leaf, meshes)
 
 
 def _name_of(path: Any) -> str:
