@@ -65,6 +65,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Hosts tell a new leader their past](hosts-tell-their-past.md)
 - [Staying within a host's memory](staging-memory.md)
 - [The agent's buffers and the memory that is free](buffers-and-free-memory.md)
+- [Waiting for transfers to page-locked tensors](page-locked-tensors.md)
 - [Overlap without guesses](overlap-without-guesses.md)
 - [Guarding overlapped saves](guarding-overlapped-saves.md)
 - [Not waiting at all: overlapped copies and warm restores](overlap-and-warm-restores.md)
@@ -118,6 +119,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [What a review of TLS on threads found](tls-review.md)
 - [Following a run](following-a-run.md)
 - [Keeping the step that a branch starts from](branches.md)
+- [A branch that is started again](a-branch-s-rename.md)
 - [A token for some runs](run-tokens.md)
 - [Small switches that are off by default](small-switches.md)
 
@@ -133,6 +135,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [The adapter for torchtitan](torchtitan.md)
 - [The adapter for Megatron Core](megatron.md)
 - [JAX: a save that survives donation](jax.md)
+- [Where a JAX leaf comes back](jax-places.md)
 - [Numbering Lightning's saves](numbering-lightning-s-saves.md)
 - [What an import keeps](what-an-import-keeps.md)
 - [Large segments for an import, and the scrub of a large disk](import-segments.md)

@@ -91,6 +91,7 @@ class Cuda:
             mock.patch.multiple(torch.accelerator, is_available=lambda: True, **accelerator),
             mock.patch.object(torch.accelerator, "set_device_index", self.set_device),
             mock.patch.multiple(torch.cuda, cudart=lambda: self, set_device=self.set_device, device=self._on_device),
+            mock.patch.multiple(torch.cuda, is_initialized=lambda: True, current_device=lambda: self._here.device),
             mock.patch.multiple(
                 torch.cuda,
                 mem_get_info=lambda _: (self.total - self.reserved, self.total),

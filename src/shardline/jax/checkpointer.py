@@ -10,7 +10,7 @@ import numpy as np
 from jax.experimental import multihost_utils
 
 import shardline
-from shardline import RestoreOptions, Save, State, check_restore_options
+from shardline import RestoreOptions, Save, State
 from shardline.adapter import StoreAddress, warn_of_passed_over
 from shardline.jax.arrays import is_array
 from shardline.jax.restoring import read_leaves
@@ -56,16 +56,15 @@ class Checkpointer(shardline.Checkpointer):
         `like` has the wanted structure, with an array or a `jax.ShapeDtypeStruct` that gives each array's shape, dtype
         and sharding. It is not changed. The other arguments are as in `shardline.Checkpointer.restore`.
         """
-        check_restore_options(**options)
-        named_leaves(tree := like)  # This refuses names that clash, even while there is nothing to restore.
+        leaves, _ = named_leaves(tree := like)  # This refuses names that clash, even while there is nothing to restore.
 
-        def read(pinned: shardline.Pinned) -> None:
+        def read(pinned: shardline.Pinned, applying: RestoreOptions) -> None:
             nonlocal tree
-            lost = (grown := Grown(pinned, like, options)).lost()
-            tree = jax.tree.unflatten(grown.structure, read_leaves(pinned, grown, **options))
+            lost = (grown := Grown(pinned, like, applying)).lost()
+            tree = jax.tree.unflatten(grown.structure, read_leaves(pinned, grown, **applying))
             warn_of_passed_over(lost)
 
-        restored = self.restore_with(read, step, rewind=rewind)
+        restored = self.restore_with_options(read, lambda _: leaves, options, step, rewind=rewind)
         self.prepare_adapted(self.adapt(tree, False))
         return restored, tree
 

@@ -86,8 +86,9 @@ def test_the_copy_of_a_subclass_keeps_its_attributes(ckpt):
 
 
 def test_a_skipped_tensor_keeps_its_value(ckpt):
-    ckpt.commit(1, {"step": 1})
-    ckpt.restore({"app": (app := Clearing(ROWS.clone(), lambda tensor: tensor))}, missing="skip")
+    ckpt.commit(1, {"w": torch.ones(1)})
+    app = Clearing(ROWS.clone(), lambda tensor: tensor)
+    ckpt.restore({"w": torch.zeros(1), "app": app}, missing="skip")
     assert torch.equal(app.held, ROWS)
 
 

@@ -212,3 +212,17 @@ def test_a_small_restore_locks_nothing(cuda, opened):
     with opened(read_only=True) as ckpt:
         ckpt.restore(state := weights(1))
     assert state["w0"].hidden.equal(saved) and not cuda.locking_threads
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_a_page_locked_tensor_is_saved_as_its_queued_transfer_leaves_it(cuda, opened, monkeypatch, overlap):
+    offloaded, queue = torch.zeros(ITEMS), cuda.trainer_stream.is_idle
+    monkeypatch.setattr(torch.Tensor, "is_pinned", lambda tensor: tensor.data_ptr() == offloaded.data_ptr())
+    with opened(stall_limit=2) as ckpt:
+        queue.clear()
+        assert ckpt.save(1, {"plain": torch.zeros(ITEMS)}, overlap=overlap).wait(PATIENCE) == Outcome("committed")
+        assert "stall_limit" in ckpt.save(2, {"moment": offloaded}, overlap=overlap).wait(PATIENCE).reason
+        threading.Timer(0.3, lambda: (offloaded.fill_(1), queue.set())).start()
+        assert ckpt.save(3, {"moment": offloaded}, overlap=overlap).wait(PATIENCE) == Outcome("committed")
+        ckpt.restore(restored := {"moment": torch.zeros(ITEMS)})
+    assert restored["moment"].all()

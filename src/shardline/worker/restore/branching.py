@@ -66,6 +66,8 @@ class Start:
                 theirs = stack.enter_context(self._reading_the_parent())
                 pinned = stack.enter_context(theirs.pin(self._parent.step, False, False, lambda: None))
                 self._require_as_asked(step, pinned)
+                assert pinned
+                pinned.is_of_parent = True
             yield pinned
 
     def _require_as_asked(self, step: Asked, parents: Description | Pinned | None) -> None:

@@ -82,7 +82,11 @@ class Pinned:
     def __init__(self, pin: Pin, link: AgentClient, timeout: float) -> None:
         self.number = pin.number
         """Which of the launch's restores this is. It is the same on all ranks."""
+        self.is_of_parent = False
+        """Whether it is the step from which a branch starts."""
         self._link = link
+        self._has_filled_an_array = False
+        self._skipped_array: str | None = None
         self._timeout = timeout
         self._filled: dict[str, tuple[int, ...]] = {}
         self._overwritten: dict[str, tuple[int, ...]] = {}
@@ -188,15 +192,26 @@ class Pinned:
             under = self.contents(**options).under(f"{name}.")  # A sibling with a dot in its key may be among these.
             require_saved_keys(name, mapping, [each for each in under if flat.passes_over(each.name)])
         missing, unexpected = list[str](), list[str]()
+        first = flat.boxes[0].name if flat.boxes else None
         if fitting.needs_contents:
             missing, unexpected = fitting.compare(flat, saved := fitting.renamed(self._saved))
             self._require_nothing_left_over(flat, saved, missing)
+        self._has_filled_an_array |= bool(flat.boxes)
+        self._skipped_array = self._skipped_array or (None if flat.boxes else first)
         member = self._link.protocol.member
         with self.filling(flat.arrays):
             target = RestoreTarget(flat, member.rank, member.world_size, self.world_size, saved)
             self._read(target)
         self.report = RestoreReport(self.step, tuple(missing), tuple(unexpected))
         return self.report
+
+    def require_some_array(self) -> None:
+        """A job that had skipped all its tensors would train on from random weights, as if it had resumed."""
+        if self._skipped_array and not self._has_filled_an_array:
+            raise NotFoundError(
+                f"Step {self.step} has none of the tensors that this rank asks for, such as {self._skipped_array!r}. "
+                "Check the state's names and `rename`. If all of them are new, leave them out of the restore."
+            )
 
     @contextlib.contextmanager
     def filling(self, arrays: Arrays = ()) -> Iterator[None]:

@@ -1,0 +1,29 @@
+# A branch that is started again
+
+## The problem
+
+An independent tester began a second stage with `start_from`, `rename={"model": "model.policy"}` and `missing="skip"`. The manual said that such a script can stay as it is. Its restart renamed the branch's own checkpoint again, found none of its names, skipped them all and returned the step. Three commits later, retention had taken the branch's work.
+
+A distillation was worse, since nothing was missing from its teacher. With `{"model": "teacher"}`, a restart put the student into the teacher.
+
+## The options
+
+I reasoned about these, and built only the last.
+
+| Option | Why not |
+|---|---|
+| Apply all five options only to the parent | It stops a standing `cast=True`, a reader that renames `ema`, and a branch that changes its model later. |
+| Try without the rename, and again with it | Ranks would differ in how often they try, and an adapter's restore can use collectives. |
+| Rename a saved name only to one that the state wants | A fresh optimizer or an empty list does not show the names that it wants. |
+| Store the rename in the checkpoint | A function cannot be stored. |
+| Leave out what the branch's own checkpoint shows to be done | This is what we have. |
+
+A dict is judged key by key, so a script can keep its old keys and gain a new one. A key is done if the checkpoint has its new name. A function does not show its new names, and the parent's step may be gone. So it is done if the checkpoint has some of the state's arrays, and the function would give the state no further one.
+
+The second rule is a net under the first: a rank that asks for tensors, and would skip them all, raises. It holds for `restore` and `follow`. It does not hold for an adapter's own fills, since Lightning's `strict_loading=False` accepts a file with no matching key.
+
+## What is left
+
+A distillation that restores its teacher but never saves it has a checkpoint without the new name, so its restart is renamed. That call is the same as one that makes the last student the next teacher. It should read its teacher through a Checkpointer of the parent.
+
+One older test skipped the only tensor of its state to see that the value stays. It now has a second tensor, and asserts the same.

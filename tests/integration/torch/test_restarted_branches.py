@@ -1,0 +1,107 @@
+"""A branch's script keeps the options that fit it to its parent, and is run again as it is."""
+
+import secrets
+
+import numpy as np
+import pytest
+import torch
+from harness import PATIENCE
+from torch import nn
+
+import shardline
+from shardline import NotFoundError
+from shardline.torch import Checkpointer
+
+
+def layer(value):
+    made = nn.Linear(2, 2, bias=False)
+    nn.init.constant_(made.weight, value)
+    return made
+
+
+def values(state):
+    named = (
+        (f"{key}.{name}".removesuffix(".weight"), each)
+        for key, module in state.items()
+        for name, each in module.named_parameters()
+    )
+    return {name: each[0, 0].item() for name, each in named}
+
+
+@pytest.fixture
+def branch(healthy):
+    parent, run, options = secrets.token_hex(8), secrets.token_hex(8), {"host": healthy.host("host-0")}
+    with Checkpointer(healthy.store, parent, timeout=PATIENCE, **options) as ckpt:
+        ckpt.commit(10, {"model": layer(1), "ema": layer(2)})
+
+    def opened(kind=Checkpointer, **more):
+        return kind(healthy.store, run, start_from=(parent, 10), timeout=PATIENCE, **options, **more)
+
+    return opened
+
+
+def run_script(branch, state, **options):
+    """Return what the restore gave, and then train one step, which adds 10."""
+    with branch() as ckpt:
+        last, restored = ckpt.restore(state, **options), values(state)
+        for module in state.values():
+            for each in module.parameters():
+                each.data += 10
+        ckpt.commit(last + 1, state)
+    return restored
+
+
+def with_head(head="value"):
+    return {"model": nn.ModuleDict({"policy": layer(0), head: layer(0)})}
+
+
+@pytest.mark.parametrize(
+    ("make", "rename", "first"),
+    [
+        (with_head, {"model": "model.policy"}, {"model.policy": 1, "model.value": 0}),
+        (with_head, lambda name: name.replace("model.", "model.policy."), {"model.policy": 1, "model.value": 0}),
+        (lambda: {"teacher": layer(0), "model": layer(0)}, {"model": "teacher"}, {"teacher": 1, "model": 0}),
+        (lambda: {"model": layer(0), "ema": layer(0)}, {"model": "ema", "ema": "model"}, {"model": 2, "ema": 1}),
+        (lambda: {"net": layer(0)}, {"ema": "net"}, {"net": 2}),
+    ],
+    ids=["a new head", "by a function", "distillation", "a swap", "the old name is gone"],
+)
+def test_a_restart_goes_on_from_the_branch_s_own_work(branch, make, rename, first):
+    assert run_script(branch, make(), rename=rename, missing="skip", cast=True) == first
+    trained = {name: value + 10 for name, value in first.items()}
+    assert run_script(branch, make(), rename=rename, missing="skip", cast=True) == trained
+
+
+def test_a_branch_can_rename_more_later(branch):
+    rename = {"model": "model.policy"}
+    run_script(branch, with_head(), rename=rename, missing="skip")
+    restored = run_script(branch, with_head("critic"), rename=rename | {"model.value": "model.critic"})
+    assert restored == {"model.policy": 11, "model.critic": 10}
+    restored = run_script(branch, with_head("q"), rename=lambda name: name.replace("critic", "q"))
+    assert restored == {"model.policy": 21, "model.q": 20}
+    assert run_script(branch, {"model": layer(0)}, rename={"model.policy": "model"}) == {"model": 31}
+
+
+def test_a_reader_of_a_branch_still_renames(branch):
+    run_script(branch, {"model": layer(0), "ema": layer(0)})
+    with branch(read_only=True) as ckpt:
+        ckpt.restore(state := {"model": layer(0)}, rename={"ema": "model"})
+    assert values(state) == {"model": 12}
+
+
+def test_the_plain_checkpointer_does_the_same(branch):
+    for launch, expected in ("a", 1), ("b", 5):
+        state = {"teacher": {"weight": np.zeros((2, 2), "f")}, "model": {"weight": np.zeros((2, 2), "f")}}
+        with branch(shardline.Checkpointer, rank=0, world_size=1, launch=launch) as ckpt:
+            last = ckpt.restore(state, rename=lambda name: name.replace("model", "teacher"), missing="skip")
+            assert state["teacher"]["weight"][0, 0] == expected
+            state["teacher"]["weight"][:] = 5
+            ckpt.commit(last + 1, state)
+
+
+def test_a_restore_that_would_skip_every_tensor_raises(branch):
+    with branch() as ckpt:
+        with pytest.raises(NotFoundError, match=r"none of the tensors .* 'net.weight'"):
+            ckpt.restore({"net": layer(0), "loss": 0.0}, missing="skip")
+        assert ckpt.restore({"loss": 0.0}, missing="skip") == 10
+        assert ckpt.restore({"model": layer(0), "new": torch.zeros(1)}, missing="skip") == 10
