@@ -29,6 +29,19 @@ def test_a_partner_s_report_of_an_earlier_upload_does_not_hide_the_owner_s_of_th
     assert [each.upload for each in barrier.reports(second) or ()] == [second]
 
 
+def test_each_of_an_agent_s_mirrors_fails_by_itself() -> None:
+    """One mirror's old failure hid another's new one, so a rescue waited for that until its deadline."""
+    attempt = Attempt(1, 0, 0, True)
+    barrier, upload = SaveBarrier(attempt, 2, Membership(), 0, 600), UploadGrant(attempt, 6, b"plan")
+    barrier.add(part(attempt, 0, upload), agent=0, now=0)
+    for agent, rank, serial in (1, 1, 6), (2, 1, 6), (2, 0, 4):
+        (told := part(attempt, rank, is_mirror=agent == 2)).failure = PartFailure(
+            SaveOutcome(attempt, "failed"), serial
+        )
+        barrier.add(told, agent, now=0)
+    assert barrier.why_part_failed(upload)
+
+
 @pytest.mark.parametrize(("second_outcome", "step_mirrored"), [(None, 1), ("held", 3), ("staged", 3)])
 def test_a_leader_does_not_mirror_a_snapshot_that_its_predecessor_has_passed(
     second_outcome: SnapshotOutcome | None, step_mirrored: int

@@ -35,6 +35,8 @@ DROPPED = "An earlier leader let its hosts drop it."
 class PartHolder(NamedTuple):
     agent: int
     is_mirror: bool
+    mirrored_rank: int = 0
+    """The first of the part's. With uneven racks an agent has several mirrors, and each can fail by itself."""
 
 
 @dataclass(slots=True)
@@ -125,7 +127,7 @@ class SaveBarrier:
             self._withdrawals.setdefault(save.withdrawal, save.ranks)
         if save.latecomers < len(save.ranks):
             self._late_until = None
-        holder = PartHolder(agent, save.is_mirror)
+        holder = PartHolder(agent, save.is_mirror, save.ranks[0] if save.is_mirror else 0)
         if save.failure and save.failure != self.failures.get(holder):
             self.failures[holder], self._is_known_sound = save.failure, False
         if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
