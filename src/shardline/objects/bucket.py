@@ -86,15 +86,9 @@ class Bucket:
         url = f"{scheme}://{bucket}"
         # Our own checksums cover the bytes, and SHA-256 would take more time than all else.
         config: Any = {"unsigned_payload": True} if scheme == "s3" and "AWS_UNSIGNED_PAYLOAD" not in os.environ else {}
-
-        if scheme == "s3" and variables is None:
-            variables = profiles.with_profile(
-                {name: os.environ[name] for name in os.environ if name.startswith("AWS_")}
-            )
-        # Only S3's store takes this provider, and only its variables name these files.
-        source: Any = (
-            profiles.ProfileCredentials(variables) if variables and variables.keys() >= profiles.FILES.keys() else None
-        )
+        if variables is None:
+            variables = profiles.additions() if scheme == "s3" else {}
+        source: Any = profiles.ProfileCredentials(variables) if variables.keys() >= profiles.FILES.keys() else None
 
         def open_with(config: Any, seconds: float, retries: Any, **more: timedelta) -> Any:
             client: Any = {"allow_http": True, "timeout": timedelta(seconds=seconds), **more}
@@ -109,7 +103,7 @@ class Bucket:
 
         self._uploads = uploads
         try:
-            given = _as_config(url, variables or {})
+            given = _as_config(url, variables)
             self._store = open_with({}, BOUNDS_SECONDS[-1], {"max_retries": 0}, read_timeout=_SILENCE)
         except (exceptions.BaseError, ValueError) as error:
             raise InvalidInputError(f"The settings for {address} are incomplete or wrong: {_gist(error)}") from error

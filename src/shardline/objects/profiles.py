@@ -56,6 +56,12 @@ def with_profile(variables: Mapping[str, str]) -> dict[str, str]:
     return found
 
 
+def additions() -> dict[str, str]:
+    """What this process's profile adds to the environment, which obstore reads by itself."""
+    found = with_profile(os.environ)
+    return {name: found[name] for name in found if name not in os.environ or name in (*FILES, *_NAMES)}
+
+
 def _files(variables: Mapping[str, str]) -> dict[str, str]:
     return {name: os.path.abspath(os.path.expanduser(variables.get(name) or usual)) for name, usual in FILES.items()}
 

@@ -119,6 +119,13 @@ def test_variables_go_before_the_profile_and_another_endpoint_gets_another_agent
     assert host_token(bucket) != token
 
 
+def test_an_option_of_the_client_may_stand_beside_a_profile(write_profile, bucket, monkeypatch):
+    """obstore takes this from the environment, but panics if it is given as a setting of the store."""
+    write_profile(STATIC)
+    monkeypatch.setenv("AWS_ALLOW_HTTP", "true")
+    use(open_objects(bucket))
+
+
 def test_a_profile_that_does_not_exist_is_named(write_profile, bucket):
     with pytest.raises(InvalidInputError, match=r"profile \(lab\) could not be found"):
         open_objects(bucket)
