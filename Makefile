@@ -26,7 +26,7 @@ VERSION_TESTS := tests/unit/test_exits.py tests/unit/test_closing.py tests/integ
 # The simulator makes about 60 faults a seed.
 SEEDS ?= 10000
 
-.PHONY: rest-real rest-simulated
+.PHONY: rest-real rest-simulated machines machine-arm machine-nfs
 .PHONY: demo test-unit test test-all test-trainers test-pythons environments simulate simulate-coverage faults faults-short slurm wheel
 
 demo: .venv/installed
@@ -54,6 +54,8 @@ test-all: test
 
 # A store of the history checker keeps about six cores busy, and its jobs time out on fewer.
 rest-real:
+	.ci/get-conda-program $(BIN) weed seaweedfs
+	.ci/get-npm-program $(BIN) azurite-blob azurite@3.35.0 2026-12-01
 	$(PYTEST) --numprocesses $$((($(JOBS) + 1) / 3)) -m 'not quick' --durations 5 tests/history
 	$(PYTEST) --numprocesses $(JOBS) -m 'not quick' --durations 15 --ignore tests/simulation --ignore tests/history
 
@@ -93,6 +95,13 @@ faults-short:
 # It needs root and a real Slurm, and says why it is skipped on a machine that lacks them.
 slurm: .venv/installed-dev
 	tests/slurm/with-slurm $(BIN)/pytest tests/slurm/preemption.py
+
+# The main job on emulated machines, which is too slow for CI. It needs Debian on x86-64, with qemu-system-x86, kmod,
+# qemu-user, gcc-aarch64-linux-gnu and libc6-dev-arm64-cross.
+machines: machine-arm machine-nfs
+
+machine-arm machine-nfs: machine-%: .venv/installed
+	tests/machines/$* build/machines/$* "$(CURDIR)/$(BIN)/python"
 
 # The wheel is built from the sdist. auditwheel checks which C libraries it needs, and gives it its manylinux tag.
 # It is also tried on each Python whose absolute path is in WHEEL_PYTHONS.
