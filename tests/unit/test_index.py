@@ -11,7 +11,7 @@ from unittest import mock
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from leading import keep
+from leading import TERM, keep
 
 from shardline.coordinator.nodes.health import NodeState
 from shardline.coordinator.nodes.registry import NodeRegistry
@@ -93,16 +93,18 @@ def test_neither_a_poll_nor_a_sweep_nor_a_start_s_syncs_grow_with_the_saves_kept
     assert costs(2 * index.PAGE_SAVES) == costs(6 * index.PAGE_SAVES)
 
 
-def test_sweeps_take_the_runs_in_turn_and_reach_all(tmp_path: Path) -> None:
+def test_files_that_a_node_has_not_written_wait_for_a_leader_s_word(tmp_path: Path) -> None:
+    """They may be a backup's. After a crash, that word comes as the node joins."""
     saves = [SaveId(f"run{number}", 1) for number in range(10)]
+    records = [RecordCopy("store", f"run.{save.run}", 1, b"", next_serial=2) for save in saves]
     disk = disk_with(tmp_path, [], Files())
-    for save in saves:
-        keep(disk, RecordCopy("store", f"run.{save.run}", 1, b"", next_serial=2))
+    for each in records:
+        keep(disk, each)
     paths = [add_save(tmp_path, save) for save in saves]
-    disk.sweep()
-    assert 0 < sum(path.exists() for path in paths) < 10
-    disk.sweep()
-    disk.sweep()
+    for _ in saves:
+        disk.sweep()
+    assert all(path.exists() for path in paths)
+    Disk(tmp_path, Files()).delete_dead(TERM, {each.run: each.serials for each in records})
     assert not any(path.exists() for path in paths)
 
 

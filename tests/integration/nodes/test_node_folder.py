@@ -45,7 +45,17 @@ def contents(folder: Path) -> dict[Path, bytes | None]:
 def test_the_command_exits_on_somebody_else_s_folder_and_leaves_it_alone(tmp_path: Path) -> None:
     fill(tmp_path, "incoming/crawl/part-0.jsonl", "trash/old-model/weights.bin", "datasets/a")
     before = contents(tmp_path)
-    words = ["node", "--dir", str(tmp_path), "--listen", "127.0.0.1:0", "--store", "shardline://127.0.0.1:1"]
+    words = [
+        "node",
+        "--domain",
+        "here",
+        "--dir",
+        str(tmp_path),
+        "--listen",
+        "127.0.0.1:0",
+        "--store",
+        "shardline://127.0.0.1:1",
+    ]
     env = os.environ | {"SHARDLINE_TOKEN": "token"}
     done = subprocess.run([sys.executable, "-m", "shardline", *words], env=env, capture_output=True, timeout=PATIENCE)
     assert done.returncode == 2
@@ -194,3 +204,17 @@ def test_a_folder_that_is_refused_keeps_its_mode(tmp_path: Path) -> None:
     with pytest.raises(InvalidInputError, match="Nothing in it was changed"):
         Disk(tmp_path)
     assert tmp_path.stat().st_mode & 0o777 == 0o755
+
+
+def test_a_fragment_that_is_finished_just_as_its_save_dies_is_swept(tmp_path: Path) -> None:
+    class Overtaken(Unlocked):
+        def rename(self, source: Path, target: Path) -> None:
+            if "saves" in target.parts and not disk.records.copies:
+                keep(disk, RecordCopy("ours", "run.run", 1, b"", next_serial=9))
+                target.parent.mkdir(exist_ok=True)
+            super().rename(source, target)
+
+    put(disk := Disk(tmp_path, Overtaken()), *fragment_of(1))
+    assert held(disk) == {1}
+    disk.sweep()
+    assert not held(disk)

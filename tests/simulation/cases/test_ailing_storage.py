@@ -5,7 +5,6 @@ import re
 from base64 import b64decode
 
 import pytest
-from open_bugs import beside_a_control, demand, open_bug
 
 from shardline.catalog.gateway import encode
 from shardline.protocol.messages import Done
@@ -128,7 +127,7 @@ def test_a_backup_under_running_nodes_is_deleted_only_beside_a_current_disk(coun
     tell(script, Shape(domains=3), is_audited=False)
 
 
-@beside_a_control("seconds_between", 0, 120, reason="Until its records arrive, a backup looks like a late upload.")
+@pytest.mark.parametrize("seconds_between", [0, 120])
 def test_running_nodes_keep_a_backup_whose_steps_arrive_before_its_records(seconds_between):
     async def script(story):
         images, drives = await back_up_step_1_and_retire_it(story), story.cluster.drives
@@ -142,20 +141,13 @@ def test_running_nodes_keep_a_backup_whose_steps_arrive_before_its_records(secon
             drives[name].root.durable_folder(ROOT).entries["notes"] = image.durable_folder(f"{ROOT}/notes")
             drives[name].root.sync_all()
         await asyncio.sleep(120)
-        demand(all(1 in story.serials_on(name) for name in images), "the backup's step has been deleted")
+        assert all(1 in story.serials_on(name) for name in images)
 
     tell(script, Shape(domains=3), is_audited=False)
 
 
 @pytest.mark.parametrize("domains", [3, 4])
-@pytest.mark.parametrize(
-    "case",
-    [
-        "the leader runs on",
-        "a new leader",
-        pytest.param("a late disk", marks=open_bug("A voter that is down may only lag.")),
-    ],
-)
+@pytest.mark.parametrize("case", ["the leader runs on", "a new leader"])
 def test_one_current_disk_does_not_cost_a_backup_the_only_step_that_can_be_read(domains, case):
     async def script(story):
         *old, _ = images = await back_up_step_1_and_retire_it(story)
@@ -163,15 +155,34 @@ def test_one_current_disk_does_not_cost_a_backup_the_only_step_that_can_be_read(
             story.kill("coordinator0")
         for name in old:
             story.replace_disk(name, images[name])
-        if case == "a late disk":
-            story.start("coordinator0", *old[1:])
-            await asyncio.sleep(30)
         story.start(*story.servers)
         await asyncio.sleep(120)
-        demand(all(1 in story.serials_on(name) for name in old), "the backup's step has been deleted")
+        assert all(1 in story.serials_on(name) for name in old)
         assert "may come from a backup" in (await story.problems())["waiting_for_nodes"]
 
     tell(script, Shape(domains), is_audited=False)
+
+
+@pytest.mark.parametrize("domains", [3, 4])
+@pytest.mark.parametrize("is_within_the_model", [True, False])
+def test_a_leader_that_starts_without_a_voter_deletes_only_retired_steps(domains, is_within_the_model):
+    """It hears the same in both cases. Beyond the model, the late voter has gone back too, and step 2 is lost."""
+
+    async def script(story):
+        late, *old, _ = images = await back_up_step_1_and_retire_it(story)
+        story.kill("coordinator0")
+        story.kill(late)
+        for name in old[:1] if is_within_the_model else (late, *old):
+            story.replace_disk(name, images[name])
+        story.start(*(name for name in story.servers if name != late))
+        await asyncio.sleep(30)
+        story.start(late)
+        await asyncio.sleep(120)
+        if is_within_the_model:
+            assert await story.restore() == 2
+        assert all(1 not in story.serials_on(name) for name in old) and await story.steps() == [2]
+
+    tell(script, Shape(domains), is_audited=is_within_the_model)
 
 
 async def back_up_step_1_and_retire_it(story):

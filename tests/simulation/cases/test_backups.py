@@ -1,6 +1,7 @@
 """A bucket that is put back, copied or out of sight while its agents live."""
 
 import asyncio
+import contextlib
 
 import pytest
 
@@ -144,11 +145,9 @@ def test_a_deletion_that_has_failed_is_not_repeated_on_a_backup(monkeypatch):
     tell(script)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a request that has been decided on cannot be called back"
-)
+@pytest.mark.parametrize("stops_agents", [True, False])
 @pytest.mark.parametrize("request_kind", ["deletion", "commit"])
-def test_a_request_that_a_backup_overtakes_does_no_harm(monkeypatch, request_kind):
+def test_a_request_that_a_backup_overtakes_harms_it_only_if_the_agents_run(monkeypatch, request_kind, stops_agents):
     async def script(story):
         await story.commit(keep_last=1)
         story.job(Action("restore"), Action("save"), keep_last=1)
@@ -159,13 +158,22 @@ def test_a_request_that_a_backup_overtakes_does_no_harm(monkeypatch, request_kin
         async def send_late(objects, name, *rest):
             if request_kind == "commit" or "/saves/" in name:
                 monkeypatch.undo()
-                story.put_back(backup)
+                is_decided.set()
+                await is_put_back.wait()
             return await send(objects, name, *rest)
 
+        is_decided, is_put_back = asyncio.Event(), asyncio.Event()
         monkeypatch.setattr(FakeObjects, method, send_late)
+        await is_decided.wait()
+        for process in list(story.cluster.processes.values()) if stops_agents else ():
+            process.kill()
+        story.put_back(backup)
+        is_put_back.set()
         await asyncio.sleep(60)
+        await require_whole(story)
 
-    tell(script)
+    with contextlib.nullcontext() if stops_agents else pytest.raises(DataLossError, match="is missing"):
+        tell(script)
 
 
 @pytest.mark.parametrize("newcomer", ["nobody", "a reader", "another store"])
