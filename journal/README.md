@@ -41,6 +41,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Two copies, k+1 or k+2](choice-of-code.md)
 - [Streamed segments](streamed-segments.md)
 - [Failure domains](failure-domains.md)
+- [Backups under running processes, and two defaults that guessed](backups-and-guesses.md)
 - [Placement, and nodes that only the hosts can see to be bad](placement.md)
 - [A node's health is concluded once](node-health.md)
 - [Disks that are sick but not dead](sick-disks.md)

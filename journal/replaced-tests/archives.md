@@ -22,3 +22,12 @@ The question for each is whether a history that breaks a promise can pass the ne
 | Two tests of lost steps, and that of a copy which nobody can finish | Steps in doubt stay, so their exact lists have them, or an `rm` removes them first. | No |
 | The tests of a store that is put back under its job | They allowed an error. Now the archive must have every step. | No |
 | `test_giving_up_the_latest_does_not_bring_back_a_step_that_a_rewind_went_past` | It demands the refusal, and the same steps after the rewind that this asks for. | No |
+
+## [Backups, and defaults that guessed](../backups-and-guesses.md)
+
+| Test or rule | Change | Can it? |
+|---|---|---|
+| `test_sweeps_take_the_runs_in_turn_and_reach_all` | It had the sweep delete files that no node had written. Now they must stay, and go at a leader's word after a restart. A new test has the sweep take a fragment that was finished late. | No. The simulator still demands that dead saves go. |
+| The expected failures of a request that a backup overtakes, and of a late disk | These are limits now. Each test shows the limit, beside the same history within the fault model, which must lose nothing. | They never passed. |
+| The expected failure of a mistyped folder | It compares Shardline with DCP's own files. | It never passed. |
+| The expected failure of nodes in containers, and a test that left `--domain` out | A node without the option must be refused. The second test names one domain for all nodes. | No |

@@ -1,6 +1,5 @@
 """`shardline node`"""
 
-import socket
 from pathlib import Path
 from typing import Annotated
 
@@ -18,12 +17,12 @@ from shardline.rpc.config import parse_store
 def node(
     dir: Annotated[Path, typer.Option(help="Where the fragments go.", file_okay=False)],
     store: Store,
+    domain: Annotated[
+        str, typer.Option(help="Nodes that fail together share a domain: name the physical server, or its rack.")
+    ],
     listen: Listen = "127.0.0.1:7100",
     advertise: Advertise = None,
     name: Annotated[str | None, typer.Option(help="Must outlast the disk. By default, the node's address.")] = None,
-    domain: Annotated[
-        str | None, typer.Option(help="Nodes that fail together share a domain. By default, the machine's name.")
-    ] = None,
     metrics: Metrics = None,
     log_format: Logs = LogFormat.TEXT,
 ) -> None:
@@ -31,8 +30,8 @@ def node(
     begin_logging(log_format)
     token, address = server_token_from_environment(), advertised(listen, advertise)
     parse_store(store)
-    if domain is not None and not (domain.strip() and domain.isprintable()):
-        raise InvalidInputError(f"{domain!r} cannot name a domain. Give --domain a name, or leave the option out.")
-    role = Node(name or address, dir.absolute(), token, domain=domain or socket.gethostname())
+    if not (domain.strip() and domain.isprintable()):
+        raise InvalidInputError(f"{domain!r} cannot name a domain. Give --domain the name of the physical server.")
+    role = Node(name or address, dir.absolute(), token, domain=domain)
     listener = server.listen(listen)
     run_server(lambda: role.run(listener, address, store), metrics, role.metrics)

@@ -29,7 +29,7 @@ def test_an_agent_that_stays_serves_one_job_after_another(healthy: Cluster) -> N
 
 @contextlib.contextmanager
 def stray_node(cluster: Cluster, log: Path, *options: str, **env: str) -> Iterator[None]:
-    words = "node", "--dir", log.with_suffix(""), "--listen", "127.0.0.1:0", *options
+    words = "node", "--dir", log.with_suffix(""), "--domain", "stray", "--listen", "127.0.0.1:0", *options
     with log.open("w") as file, serving(cluster, *words, stderr=file, env=os.environ | env):
         yield
 

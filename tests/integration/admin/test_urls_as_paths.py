@@ -16,7 +16,7 @@ from harness import PATIENCE, Cluster
         "report to-a-url --out URL",
         "bench --dir URL",
         "up --dir URL",
-        "node --dir URL --listen 127.0.0.1:0",
+        "node --domain here --dir URL --listen 127.0.0.1:0",
         "coordinator --dir URL --listen 127.0.0.1:0",
     ],
 )

@@ -62,7 +62,7 @@ def real(tmp_path: Path) -> Iterator[Cluster]:
 @contextlib.contextmanager
 def stray_node(cluster: Cluster, folder: Path, name: str) -> Iterator[str]:
     address = f"127.0.0.1:{cluster.closing(Ports()).claim_any()}"
-    with serving(cluster, "node", "--dir", folder, "--name", name, "--listen", address):
+    with serving(cluster, "node", "--dir", folder, "--name", name, "--domain", name, "--listen", address):
         yield address
 
 

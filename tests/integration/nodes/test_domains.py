@@ -1,15 +1,15 @@
 """The disks of one server fail together, and whatever counts nodes for safety counts failure domains."""
 
+import os
 import shutil
-import socket
 import subprocess
+import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
 import pytest
 from commands import shardline, shardline_json
 from harness import COMMITTED, PATIENCE, Cluster, eventually, outcome_of, tensor_of
-from open_bugs import beside_a_control, demand
 from proxy import FIRST_COMMIT, PUT, Proxy, before_nodes, holding
 
 from integration.admin.test_up import up, up_command
@@ -39,13 +39,12 @@ def fragments_in_fullest_domain(cluster: Cluster) -> int:
     return max(max(each.values()) for each in counts.values())
 
 
-def move(cluster: Cluster, name: str, domain: str | None) -> None:
-    """Start a node again in another domain, or with None, without the option."""
+def move(cluster: Cluster, name: str, domain: str) -> None:
+    """Start a node again in another domain."""
     node = cluster.local.process(name)
-    at = node.argv.index("--domain")
-    node.argv[at : at + 2], node.domain = ["--domain", domain] if domain else [], domain
+    node.argv[node.argv.index("--domain") + 1] = node.domain = domain
     cluster.restart(name)
-    expected = name, True, domain or socket.gethostname()
+    expected = name, True, domain
     eventually(lambda: expected in [(each.name, each.up, each.domain) for each in cluster.status().nodes])
 
 
@@ -105,17 +104,16 @@ def test_nodes_on_one_machine_commit_nothing_say_why_and_still_serve_what_they_h
         job.commit(1)
         job.commit(2)
         for node in cluster.processes("node"):
-            move(cluster, node.name, None)
+            move(cluster, node.name, "one-server")
         outcome = job.save_tensor(3)
         assert outcome.status == "failed"
-        assert "--domain" in outcome.reason and socket.gethostname() in outcome.reason
+        assert "--domain" in outcome.reason and "one-server" in outcome.reason
         assert "--domain" in shardline(cluster, "status", exits=9)
         assert "--domain" in shardline(cluster, "drain", "node-0", exits=6)
         assert tolerates(cluster) == [0, 0]
         shardline(cluster, "rm", "run", 1)
         cluster.assert_restores("run", 2)
         for node in cluster.processes("node"):
-            node.argv += ["--domain", "to be replaced"]
             move(cluster, node.name, node.name)
         job.commit(4)
 
@@ -216,19 +214,9 @@ def test_a_checkpoint_from_before_domains_is_reported_truly_and_then_spread(tmp_
         cluster.assert_restores("run", 1, WHOLE)
 
 
-@beside_a_control("has_own_name", False, True, reason="A node's default domain is the name that its container has.")
-def test_nodes_in_containers_of_one_server_are_one_domain(tmp_path: Path, has_own_name: bool) -> None:
-    def default_domains() -> list[str]:
-        return [each.domain for each in cluster.status().nodes if each.up and each.domain not in named]
-
-    with Cluster(tmp_path, nodes=4) as cluster:
-        named = {each.domain for each in cluster.processes("node")}
-        for count, node in enumerate(cluster.processes("node")[:2], 1):
-            name, at = f"container-{count * has_own_name}", node.argv.index("--domain")
-            del node.argv[at : at + 2]
-            at = node.argv.index("-Pm")
-            start = f"runpy.run_module({node.argv[at + 1]!r}, run_name='__main__')"
-            node.argv[at : at + 2] = "-Pc", f"import runpy, socket; socket.gethostname = lambda: {name!r}; {start}"
-            cluster.restart(node.name)
-            eventually(lambda count=count: len(default_domains()) == count)
-        demand(len(set(default_domains())) == 1, f"one server has the domains {default_domains()}")
+@pytest.mark.parametrize("option", [(), ("--domain", "")], ids=["absent", "empty"])
+def test_a_node_does_not_guess_its_domain(tmp_path: Path, option: tuple[str, ...]) -> None:
+    words = "node", "--dir", tmp_path / "node", "--store", "shardline://127.0.0.1:1", "--listen", "127.0.0.1:0"
+    command, env = [sys.executable, "-m", "shardline", *words, *option], os.environ | {"SHARDLINE_TOKEN": "t" * 32}
+    refused = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE, env=env | {"TERM": "dumb"})
+    assert refused.returncode == 2 and "--domain" in refused.stderr and not any(tmp_path.iterdir())
