@@ -31,6 +31,7 @@ from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import sending_keepalives, serve
 from shardline.runtime import clock
+from shardline.runtime.tasks import TaskScope
 
 R = TypeVar("R", bound=Message)
 
@@ -89,16 +90,26 @@ async def name_successor(seat: Seat, token: str, successor: Seat, seconds: float
     await _ask(seat, Succeeded(text := successor.pack(), _sign(token, seat, text)), Done, seconds)
 
 
-async def knock(objects: Objects, run: str, seat: Seat, seconds: float) -> str:
-    """Return the run's token. Any error but an `UnavailableError` is the storage's."""
+async def knock(objects: Objects, run: str, seat: Seat, seconds: float, background: TaskScope | None = None) -> str:
+    """Return the run's token. Any error but an `UnavailableError` is the storage's.
+
+    A caller that lives on has the proof deleted in its `background`, since GCS makes that wait for a second.
+    """
+
+    async def delete() -> None:
+        with contextlib.suppress(ShardlineError):
+            await objects.delete([name])
+
     secret = X25519PrivateKey.from_private_bytes(new_secret())
     name = _proof_name(run, seat, _share_of(secret))
     await objects.create(name, _PROOF)
     try:
         opened = await _ask(seat, Knock(_share_of(secret)), Opened, seconds)
     finally:
-        with contextlib.suppress(ShardlineError):
-            await objects.delete([name])
+        if background:
+            background.spawn(delete())
+        else:
+            await delete()
     return _cipher(secret, opened.share).decrypt(_NONCE, opened.token, None).decode()
 
 

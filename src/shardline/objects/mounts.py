@@ -35,8 +35,8 @@ class Mount(NamedTuple):
 def mount_of(folder: str) -> Mount:
     device = os.stat(folder).st_dev
     number = f"{os.major(device)}:{os.minor(device)}"
-    for line in _MOUNTS.read_text(errors="replace").splitlines():
-        if line.split(" ")[2] == number:
+    for line in _MOUNTS.read_text(errors="replace").split("\n"):
+        if line.split(" ")[2:3] == [number]:
             kind, source, options = line.partition(" - ")[2].split(" ", 2)
             if kind.startswith("nfs"):  # A container's bind mount shows a longer path on the server.
                 source = source.partition(":/")[0]
