@@ -14,6 +14,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
+import old_fsdp_on_cpu  # noqa: F401
 import torch.distributed as dist
 from harness import PATIENCE, eventually
 

@@ -10,6 +10,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import Any, TypeVar
 
+import old_fsdp_on_cpu  # noqa: F401
 import pytest
 import torch
 import torch.distributed as dist
@@ -69,7 +70,14 @@ def mesh_of(*shape: int) -> DeviceMesh:
 
 
 def spread(whole: torch.Tensor, mesh: DeviceMesh, placements: Any) -> DTensor:
-    return distribute_tensor(whole.clone(), mesh, placements, **({"src_data_rank": None} if has_torch(2, 7) else {}))
+    """Each rank cuts its own copy. Torch 2.6 would send rank 0's, which gloo cannot do for every dtype."""
+    if has_torch(2, 7):
+        return distribute_tensor(whole.clone(), mesh, placements, src_data_rank=None)
+    local, coordinate = whole.clone(), mesh.get_coordinate()
+    for placement, ranks, position in zip(placements, mesh.shape, coordinate or (), strict=False):
+        if placement.is_shard():
+            local = placement._split_tensor(local, ranks, with_padding=False)[0][position].clone()
+    return DTensor.from_local(local, mesh, placements, shape=whole.shape, stride=whole.stride())
 
 
 def is_identical(left: torch.Tensor, right: torch.Tensor) -> bool:

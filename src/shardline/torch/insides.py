@@ -5,12 +5,14 @@ Any release may move a private name, so a missing one stops only the call that u
 """
 
 import contextlib
+import gc
 import importlib
 import logging
+import math
 import os
 import sys
 import zipfile
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import cache
 from multiprocessing.resource_sharer import DupFd
 from operator import attrgetter
@@ -18,6 +20,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 
 import torch
 import torch.distributed as dist
+from torch.optim.swa_utils import SWALR
 
 from shardline import VersionError
 
@@ -80,6 +83,19 @@ def accelerator_type() -> str | None:
     return accelerator.type if accelerator else None
 
 
+def may_have_other_users(storage_id: int) -> bool:
+    """A storage's first two users are its tensor and its Python object. Before 2.8 nothing counts them."""
+    count_users = find("torch._C", "_storage_Use_Count")
+    return not count_users or count_users(storage_id) > 2
+
+
+def without_code(stateful: object, state: Any) -> Any:
+    """Before 2.10, the state of SWALR has the function that its constructor has chosen."""
+    if isinstance(stateful, SWALR):
+        state.pop("anneal_func", None)
+    return state
+
+
 def store_of(group: dist.ProcessGroup) -> dist.Store:
     if hasattr(group, "get_group_store"):  # from 2.9 on
         return group.get_group_store()
@@ -87,7 +103,13 @@ def store_of(group: dist.ProcessGroup) -> dist.Store:
 
 
 def shard_order(spec: Any) -> dict[int, tuple[int, ...]]:
-    """The mesh's axes in the order in which they cut each dimension, which a DTensor can state from 2.10 on."""
+    """The mesh's axes in the order in which they cut each dimension, which a DTensor can state from 2.10 on.
+
+    2.10 also fills in the order that it reads from strided placements. To apply both would misplace the rows.
+    """
+    is_strided = any(isinstance(each, StridedShard) for each in spec.placements)
+    if is_strided and getattr(spec, "use_strided_shard_as_shard_order", True):
+        return {}
     return dict(getattr(spec, "shard_order", None) or ())
 
 
@@ -101,6 +123,16 @@ _fsdp_classes = find("torch.distributed.fsdp._fully_shard._fully_shard", "get_cl
 def may_have_met_fsdp(mesh: Any) -> bool:
     """FSDP derives one mesh from another, which shows even in another process's tensor. Before 2.10 nothing tells."""
     return bool(not _fsdp_classes or _fsdp_classes() or mesh._root_mesh is not None)
+
+
+def parts_stated_by_fsdp(spec: Any, dimension: int, axes: Sequence[int], inner: Sequence[int]) -> int:
+    """The split factor that FSDP gives its cut, if `axes` cut this dimension and `inner` had cut it before FSDP.
+
+    2.10 overlooks strided placements here, so its cut over a fused weight looks like a plain one that comes first.
+    """
+    counts_all = spec.num_shards_map[dimension] == math.prod(map(spec.mesh.size, axes))
+    counted = (axis for axis in inner if counts_all or not isinstance(spec.placements[axis], StridedShard))
+    return math.prod(map(spec.mesh.size, counted))
 
 
 def parameters_of_fsdp() -> Iterator[Any]:
@@ -150,6 +182,12 @@ def unpacked_bytes(archive: Any, file: Any) -> int:
     if hasattr(archive, "get_record_size"):
         return sum(map(archive.get_record_size, archive.get_all_records()))
     return sum(member.file_size for member in zipfile.ZipFile(file).infolist())
+
+
+def free_saved_tensors() -> None:
+    """Before 2.10, `torch.save` leaves a cycle that keeps their memory until Python happens to collect it."""
+    if release() <= (2, 10):  # A vendor's 2.10.0a0 may be older than the fix.
+        gc.collect()
 
 
 def decoders_of(place: object) -> list[Any]:

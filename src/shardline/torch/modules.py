@@ -15,6 +15,7 @@ from torch.nn.parallel import DistributedDataParallel
 from torch.nn.parameter import is_lazy
 
 from shardline.adapter import Contents, beginnings, same_name_error
+from shardline.torch.insides import without_code
 
 _COMPILED, _PARALLEL = "_orig_mod", "module"
 _WRAPPER_ENDS = f".{_COMPILED}", f".{_PARALLEL}"
@@ -26,7 +27,7 @@ _OF_TORCH = "torch.nn.", "torch.distributed.", "torch._dynamo.", "torch.jit.", "
 def state_of(stateful: Any) -> Any:
     if _has_only_torch_s_state_dict(stateful):
         return stateful.state_dict(keep_vars=True)  # Detaching every DTensor would take longer than all else in a save.
-    return stateful.state_dict()
+    return without_code(stateful, stateful.state_dict())
 
 
 def is_module_state(value: object) -> bool:

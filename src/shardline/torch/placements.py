@@ -7,7 +7,6 @@ comes after all others. A rank takes the meaning that its local shape and FSDP's
 
 from __future__ import annotations
 
-import math
 import operator
 from collections.abc import Iterator, Sequence
 from itertools import accumulate, product
@@ -15,7 +14,13 @@ from typing import TYPE_CHECKING, NamedTuple
 
 from torch.distributed.tensor import Replicate, Shard
 
-from shardline.torch.insides import StridedShard, may_have_met_fsdp, parameters_of_fsdp, shard_order
+from shardline.torch.insides import (
+    StridedShard,
+    may_have_met_fsdp,
+    parameters_of_fsdp,
+    parts_stated_by_fsdp,
+    shard_order,
+)
 
 if TYPE_CHECKING:
     from torch.distributed.tensor._dtensor_spec import DTensorSpec
@@ -87,8 +92,10 @@ def _choices(spec: DTensorSpec, dimension: int, coordinate: Sequence[int], held:
 
     cuts = _cuts_of(spec, dimension)
     choices = fitting(_orders_of(cuts))
+    axes = [each.axis for each in cuts]
     for at, cut in enumerate(cuts):
-        if 1 < cut.parts == math.prod(each.ranks for each in cuts[at + 1 :]) and may_be_of_fsdp(spec):
+        is_outer = any(each.ranks > 1 for each in cuts[at + 1 :]) and may_be_of_fsdp(spec)
+        if is_outer and cut.parts == parts_stated_by_fsdp(spec, dimension, axes, axes[at + 1 :]):
             as_fsdp = fitting([(*order, cut._replace(parts=1)) for order in _orders_of(cuts[:at] + cuts[at + 1 :])])
             if as_fsdp and (spec.mesh, spec.shape[dimension], cuts, cut.axis) in _dimensions_of_fsdp():
                 return as_fsdp
@@ -125,7 +132,7 @@ def _dimensions_of_fsdp() -> Iterator[tuple[object, int, Cuts, int]]:
     for parameter in parameters_of_fsdp():
         spec, dimension = parameter._sharding_spec, parameter.fsdp_placement.dim
         for axis, name in enumerate(spec.mesh.mesh_dim_names or ()):
-            if (name,) == parameter.shard_mesh.mesh_dim_names:
+            if name == parameter.mesh_info.mesh.mesh_dim_names[-1]:
                 yield spec.mesh, spec.shape[dimension], _cuts_of(spec, dimension), axis
 
 

@@ -12,13 +12,10 @@ import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from safetensors import safe_open
 from safetensors.torch import load_file, save_file, save_model
-from torch.distributed.checkpoint._consolidate_hf_safetensors import consolidate_safetensors_files
-from torch.distributed.checkpoint._extension import ZStandard
-from torch.distributed.checkpoint.filesystem import SerializationFormat
 from torch.distributed.checkpoint.format_utils import dcp_to_torch_save
 from torch.distributed.checkpoint.state_dict import get_state_dict
 from torch.distributed.tensor import Shard
-from torch_ranks import is_identical, mesh_of, on_ranks, spread
+from torch_ranks import is_identical, mesh_of, needs_torch, on_ranks, spread
 
 import shardline
 from shardline import InvalidInputError, PerRank
@@ -199,6 +196,7 @@ def test_a_model_with_tied_weights_and_its_optimizer_resume_from_imports(verbs, 
         assert three_losses(**verbs.restore(verbs.take_in(folder), tied_job(2))) == expected
 
 
+@needs_torch(2, 8, reason="fp4")
 def test_fp4_goes_in_and_out_as_the_library_writes_it(verbs, tmp_path):
     pairs = torch.arange(12, dtype=torch.uint8).view(3, 4).view(torch.float4_e2m1fn_x2)
     save_file({"w": pairs}, tmp_path / "model.safetensors")
@@ -211,6 +209,9 @@ WHOLE = {"rows": torch.arange(28.0).view(7, 4), "few": torch.arange(8).view(4, 2
 
 
 def write_layouts(_, folder):
+    from torch.distributed.checkpoint._extension import ZStandard
+    from torch.distributed.checkpoint.filesystem import SerializationFormat
+
     state = WHOLE | {name: spread(WHOLE[name], mesh_of(-1), [Shard(axis)]) for axis, name in enumerate(["rows", "few"])}
     dcp.save(state, storage_writer=dcp.HuggingFaceStorageWriter(f"{folder}/pieces", save_distributed=True))
     two_files = dcp.HuggingFaceStorageWriter(f"{folder}/files", {"rows": 1, "copy": 1, "few": 2}, save_distributed=True)
@@ -223,7 +224,10 @@ def write_layouts(_, folder):
     dcp.save({"rng": torch.tensor(dist.get_rank())}, checkpoint_id=folder / "differing", use_collectives=False)
 
 
+@needs_torch(2, 9, reason="some of these layouts")
 def test_every_layout_of_dcp_is_imported_unless_it_is_incomplete(healthy, verbs, tmp_path):
+    from torch.distributed.checkpoint._consolidate_hf_safetensors import consolidate_safetensors_files
+
     on_ranks(healthy, 3, write_layouts, tmp_path)
     lr, seed = {"lr": None}, PerRank(None, merge=list)
     for name, values in {"pieces": {}, "files": {}, "zstd": lr, "within": lr, "alone": lr | {"seed": seed}}.items():

@@ -25,7 +25,7 @@ EXTENSIONS = [each for each in vars(ml_dtypes).values() if isinstance(each, type
 OTHERS: list[Any] = [*"?bhiqBHIQefdgFDG", ">f4", ">i8", ">c8", "S3", "U2", ">U2", "V5", "M8[s]", ">m8[3ms]"]
 OTHERS += [[("a", "u1"), ("b", ">f8", (2,))], [("a", ml_dtypes.int4), ("b", "f4")], np.dtype("u1,f8", align=True)]
 USUAL = {"array bfloat16", "array float32", "array int64", "torch float8_e4m3fnuz", "torch bool"}
-USUAL |= {"torch float4_e2m1fn_x2"}
+USUAL |= {"torch float4_e2m1fn_x2"} if hasattr(torch, "float4_e2m1fn_x2") else set()
 
 
 def entries() -> dict[str, Any]:

@@ -15,6 +15,7 @@ import torch
 import torch.distributed.checkpoint as dcp
 from harness import Cluster
 from safetensors.torch import save_file
+from torch_ranks import needs_torch
 
 from shardline import InvalidInputError
 from shardline.admin.transfer.exporting import Exporter
@@ -151,6 +152,7 @@ def test_a_chunk_is_imported_although_the_system_reads_it_in_parts(tmp_path: Pat
         assert read(tmp_path) == {"w": weight.numpy().tobytes()}
 
 
+@needs_torch(2, 7, reason="that option")
 def test_a_folder_that_was_saved_without_crcs_is_imported(tmp_path: Path) -> None:
     state = {"w": torch.arange(9.0), "transposed": torch.ones(2, 3).T, "value": 3}
     dcp.save(state, checkpoint_id=tmp_path / "with")

@@ -13,6 +13,7 @@ import pytest
 import torch
 from harness import PATIENCE, Cluster, Job, on_every_rank
 from open_bugs import beside_a_control, demand
+from torch_ranks import has_torch
 
 import shardline.torch
 from shardline import Checkpointer, InvalidInputError, Keyed, PerRank, Shard
@@ -119,7 +120,9 @@ def test_a_cast_to_float8_saturates_as_in_torch(ckpt: Checkpointer) -> None:
     saved = torch.tensor([1, 450, 500, -500, torch.inf, torch.nan])
     ckpt.commit(1, {"x": saved.numpy()})
     ckpt.restore({"x": (restored := np.zeros(6, ml_dtypes.float8_e4m3fn))}, cast=True)
-    np.testing.assert_equal(restored.astype(np.float32), saved.to(torch.float8_e4m3fn).float().numpy())
+    np.testing.assert_equal(restored.astype(np.float32), [1, 448, 448, -448, 448, np.nan])
+    if has_torch(2, 13):  # Earlier ones give NaN.
+        np.testing.assert_equal(restored.astype(np.float32), saved.to(torch.float8_e4m3fn).float().numpy())
 
 
 def test_a_plain_value_beside_a_per_rank_in_a_tuple_is_restored(ckpt: Checkpointer) -> None:

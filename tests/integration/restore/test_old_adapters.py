@@ -7,7 +7,7 @@ import torch.distributed.checkpoint as dcp
 from fixtures import old_adapters
 from fixtures.torch_states import STATES, STEP, contents, dcp_style, lbfgs
 from specimen import COLUMNS, ROWS, VALUES
-from torch_ranks import on_ranks
+from torch_ranks import needs_torch, on_ranks
 
 from shardline import Keyed, PerRank
 from shardline.torch import Checkpointer, StorageReader
@@ -41,6 +41,7 @@ def restore_all(store, commit):
     return found
 
 
+@needs_torch(2, 7, reason="the schedulers of these checkpoints, which have no `verbose`")
 def test_numpy_pytorch_dcp_and_imports_restore(old_store):
     cluster, expected = old_store
     model = {"rows": np.zeros_like(ROWS), "columns": np.zeros_like(COLUMNS)}

@@ -12,7 +12,7 @@ import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from harness import COMMITTED, PATIENCE, Cluster, Job, State, on_every_rank, split, tensor_of
 from numpy.typing import NDArray
-from torch_ranks import Remote, on_ranks
+from torch_ranks import Remote, has_torch, on_ranks
 
 import shardline.torch
 from shardline import Checkpointer, InvalidInputError, Outcome, Shard
@@ -188,7 +188,7 @@ def save_batch_norm(store: str, host: str) -> tuple[str, bool]:
         is_committed = ckpt.save(1, {"model": model}).wait(PATIENCE) == COMMITTED
     # Without collectives DCP cannot drop the copies, so they all reach the store.
     writer = shardline.torch.StorageWriter(store, "batch-norm-dcp", 1, **options)
-    dcp.save({"model": model}, storage_writer=writer, use_collectives=False)
+    dcp.save({"model": model}, storage_writer=writer, **({"use_collectives": False} if has_torch(2, 9) else {}))
     return reason, is_committed
 
 

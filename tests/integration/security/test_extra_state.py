@@ -54,7 +54,7 @@ def carry(
 def load(cluster: Cluster, run: str, fresh: torch.nn.Module, road: str) -> None:
     host, state = cluster.host("host-0"), state_of(fresh, road)
     if road == "dcp":
-        dcp.load(state, storage_reader=StorageReader(cluster.store, run, host=host), no_dist=True)
+        dcp.load(state, storage_reader=StorageReader(cluster.store, run, host=host))
     else:
         with Checkpointer(cluster.store, run, host=host, read_only=True) as ckpt:
             ckpt.restore(state)
@@ -179,7 +179,7 @@ def save(cluster: Cluster, run: str, layer: torch.nn.Module, road: str) -> None:
         return
     try:
         writer = StorageWriter(cluster.store, run, 1, host=cluster.host("host-0"))
-        dcp.save(state_of(layer, road), storage_writer=writer, no_dist=True)
+        dcp.save(state_of(layer, road), storage_writer=writer)
     finally:
         job_of(cluster.store, run).leave_all()
 

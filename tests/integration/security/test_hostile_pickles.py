@@ -24,6 +24,8 @@ from shardline.admin.transfer.source import Source
 from shardline.torch.dcp import allowance, unpickling
 from shardline.torch.dcp.folders import read_folder
 
+pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is")
+
 DEEP = 200_000
 CRASHING = {
     "nested tuples": b"})" + b"\x85" * DEEP + b"K\x01s",
@@ -69,7 +71,7 @@ def test_no_pickle_crashes_or_hangs_the_process_on_any_road(tmp_path: Path) -> N
 
 
 def import_with_chunk(folder: Path, pickled: bytes) -> None:
-    dcp.save({"weight": torch.zeros(4)}, checkpoint_id=folder, no_dist=True)
+    dcp.save({"weight": torch.zeros(4)}, checkpoint_id=folder)
     metadata = pickle.loads((folder / ".metadata").read_bytes())
     (place,) = metadata.storage_data.values()
     place.length = (folder / place.relative_path).write_bytes(archive_with(pickled))
@@ -197,7 +199,7 @@ def test_no_allowed_constructor_takes_far_more_memory_than_the_pickle(how: str) 
 @pytest.mark.filterwarnings("ignore:torch.distributed is")
 @pytest.mark.parametrize("value", [(torch.zeros(1).expand(MANY),), ("x" * 8192,) * 8192], ids=["stride", "repeats"])
 def test_an_imported_value_is_not_far_larger_than_its_folder(tmp_path: Path, value: Any) -> None:
-    dcp.save({"value": value}, checkpoint_id=tmp_path, no_dist=True)
+    dcp.save({"value": value}, checkpoint_id=tmp_path)
     with pytest.raises(InvalidInputError, match=r"'value'.*memory"):
         read_folder(Source(tmp_path))
 

@@ -22,8 +22,9 @@ def test_numpys_generators_go_on_where_they_were(kind: str, wrapper: Any) -> Non
 
 def test_other_generators_go_on_where_they_were() -> None:
     saved = random.Random(7), torch.Generator().manual_seed(7), np.random.RandomState(7), np.random.default_rng(7)
+    spawns = np.__version__ >= "2"  # Earlier pickles lack the seed for that.
     draws = [
-        (a.random(), torch.rand(1, generator=b).item(), c.rand(), d.spawn(1)[0].random())
+        (a.random(), torch.rand(1, generator=b).item(), c.rand(), (d.spawn(1)[0] if spawns else d).random())
         for a, b, c, d in (load_state(pickle.dumps(saved)), saved)
     ]
     assert draws[0] == draws[1]

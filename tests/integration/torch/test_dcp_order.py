@@ -11,7 +11,7 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from harness import PATIENCE, Cluster
-from torch_ranks import on_ranks
+from torch_ranks import needs_torch, on_ranks
 
 from shardline.torch import StorageWriter
 
@@ -28,6 +28,7 @@ def stage_until_after_the_next_save(store: str, run: str) -> None:
         late.upload_completion.result()
 
 
+@needs_torch(2, 9, reason="stagers")
 def test_a_late_async_save_does_not_undo_a_newer_step(healthy: Cluster) -> None:
     on_ranks(healthy, 2, stage_until_after_the_next_save, run := secrets.token_hex(8))
     assert healthy.steps(run) == [11]

@@ -17,7 +17,7 @@ from commands import shardline
 from harness import Cluster
 from torch.distributed.checkpoint.state_dict_loader import _load_state_dict_from_keys
 from torch.distributed.tensor import Shard
-from torch_ranks import mesh_of, on_ranks, spread
+from torch_ranks import has_torch, mesh_of, needs_torch, on_ranks, spread
 
 from shardline import InvalidInputError, NotSavedError, VersionError
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
@@ -39,6 +39,7 @@ def save_with_cached_plans_around_another_run(store: str, run: str) -> None:
             state["best_loss"] = 0.5  # Only one rank's plan changes.
 
 
+@needs_torch(2, 7, reason="a cache of plans")
 def test_cached_plans_keep_the_ranks_in_one_launch_after_a_save_to_another_run(healthy: Cluster) -> None:
     on_ranks(healthy, 2, save_with_cached_plans_around_another_run, run := secrets.token_hex(8))
     assert healthy.steps(run) == [2, 3, 4]
@@ -58,6 +59,7 @@ def save_with_cached_plans_after_a_refusal(store: str, run: str) -> None:
     assert StorageReader(store, run, 2).read_metadata().state_dict_metadata.keys() == state.keys()
 
 
+@needs_torch(2, 7, reason="a cache of plans")
 def test_a_refused_save_leaves_no_cached_plan_that_lacks_a_new_entry(healthy: Cluster) -> None:
     on_ranks(healthy, 2, save_with_cached_plans_after_a_refusal, secrets.token_hex(8))
 
@@ -82,6 +84,7 @@ def save_without_collectives_on_other_groups(store: str, run: str) -> None:
             dcp.save({"w": torch.ones(3)}, no_dist=True, **options("one"))
 
 
+@needs_torch(2, 9, reason="saves without collectives")
 def test_a_save_without_collectives_uses_only_the_group_that_it_was_given(healthy: Cluster) -> None:
     on_ranks(healthy, 3, save_without_collectives_on_other_groups, run := secrets.token_hex(8))
     assert [healthy.steps(f"{run}-{name}") for name in ("all", "some", "one")] == [[1]] * 3
@@ -205,6 +208,7 @@ def test_dcp_loads_arrays_at_any_depth_beside_tensors(healthy: Cluster) -> None:
 
 
 @pytest.mark.parametrize("order", [1, -1])
+@needs_torch(2, 7, reason="a cache of plans")
 def test_a_cached_plan_serves_dcp_s_own_writer_too(healthy: Cluster, tmp_path: Path, order: int) -> None:
     kind = type(f"Planner{secrets.token_hex(4)}", (dcp.DefaultSavePlanner,), {})  # It has a cache of its own.
     run, host = secrets.token_hex(8), healthy.host("host-0")
@@ -229,6 +233,7 @@ def save_with_one_planner_for_both_writers(store: str, run: str, folder: Path) -
         assert [each.tolist() for each in loaded.values()] == [[3, 3], [3, 3], [1]]
 
 
+@needs_torch(2, 7, reason="a cache of plans")
 def test_one_planner_caches_the_plans_of_both_writers(healthy: Cluster, tmp_path: Path) -> None:
     on_ranks(healthy, 2, save_with_one_planner_for_both_writers, secrets.token_hex(8), tmp_path)
 
@@ -260,7 +265,7 @@ def test_dcp_gives_each_rank_the_values_that_its_object_saved(healthy: Cluster) 
 )
 def test_a_load_without_a_template_gives_the_saved_tree(healthy: Cluster, state: dict[str, Any]) -> None:
     reader = StorageReader(healthy.store, write(healthy, state), host=healthy.host("host-0"))
-    assert _load_state_dict_from_keys(storage_reader=reader) == state
+    assert _load_state_dict_from_keys(None if has_torch(2, 8) else {*state}, storage_reader=reader) == state
 
 
 def test_a_planner_s_transform_is_honoured_or_refused(healthy: Cluster) -> None:

@@ -17,12 +17,12 @@ from torch import nn
 from torch.distributed.checkpoint.metadata import ChunkStorageMetadata, MetadataIndex, TensorProperties
 from torch.distributed.checkpoint.planner import TensorWriteData, WriteItem, WriteItemType
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
-from torch.distributed.fsdp import DataParallelMeshDims, fully_shard
-from torch.distributed.tensor import DTensor, Replicate, Shard
-from torch.distributed.tensor._dtensor_spec import DTensorSpec, ShardOrderEntry, TensorMeta
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import DTensor, Replicate, Shard, _dtensor_spec
+from torch.distributed.tensor._dtensor_spec import DTensorSpec, TensorMeta
 from torch.distributed.tensor.placement_types import _StridedShard
 from torch.testing._internal.distributed.fake_pg import FakeStore
-from torch_ranks import mesh_of, on_ranks, spread
+from torch_ranks import has_torch, mesh_of, needs_torch, on_ranks, spread
 
 from shardline import InvalidInputError, NotSavedError
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
@@ -91,7 +91,7 @@ def cut_in_any_order(rng, whole, mesh):
         parts, _ = placements[axis]._split_tensor(local, mesh.size(axis), with_padding=False)
         local = parts[mesh.get_local_rank(axis)]
         axes.setdefault(placements[axis].dim, []).append(axis)
-    order = tuple(ShardOrderEntry(dimension, tuple(axes[dimension])) for dimension in sorted(axes))
+    order = tuple(_dtensor_spec.ShardOrderEntry(dimension, tuple(axes[dimension])) for dimension in sorted(axes))
     if rng.random() < 0.5:
         placements, order = DTensorSpec._convert_shard_order_to_StridedShard(order, placements, mesh), None
     spec = DTensorSpec(mesh, placements, TensorMeta(whole.shape, whole.stride(), whole.dtype), order)
@@ -103,14 +103,20 @@ def under_fsdp(rng, whole, mesh):
     names = mesh.mesh_dim_names
     data = names[: rng.randint(max(len(names) - 2, 1), min(len(names) - 1, 2))]
     inner = [random_placement(rng, whole.ndim) for _ in names[len(data) :]]
-    if rng.random() < 0.7:
+    if rng.random() < 0.7 or not has_torch(2, 12):
         return fully_shard(holder_of(spread(whole, mesh[names[len(data) :]], inner)), mesh=mesh[data])
-    axes = DataParallelMeshDims(shard=data[-1], replicate=data[0] if data[1:] else None)
+    axes = dist.fsdp.DataParallelMeshDims(shard=data[-1], replicate=data[0] if data[1:] else None)
     return fully_shard(holder_of(spread(whole, mesh, [Replicate()] * len(data) + inner)), mesh=mesh, dp_mesh_dims=axes)
 
 
-@pytest.mark.parametrize(("make", "refusals_max"), [(distributed, 0), (cut_in_any_order, 3), (under_fsdp, 0)])
+# Where FSDP overlooks strided placements, what it states can fit two of its cuts.
+@pytest.mark.parametrize(
+    ("make", "refusals_max"), [(distributed, 0), (cut_in_any_order, 3), (under_fsdp, 0 if has_torch(2, 12) else 1)]
+)
+@needs_torch(2, 8, reason="uneven strided shards")
 def test_random_meshes_and_placements(make, refusals_max):
+    if make is cut_in_any_order and not has_torch(2, 10):
+        pytest.skip("This torch lacks stated orders.")
     verdicts = Counter()
     for seed in range(200):
         rng = random.Random(seed)
@@ -123,6 +129,7 @@ def test_random_meshes_and_placements(make, refusals_max):
     assert verdicts["refused"] <= refusals_max and verdicts["placed"] and verdicts["placed, but not by DCP"]
 
 
+@needs_torch(2, 8, reason="uneven strided shards")
 def test_where_a_shape_fits_two_meanings_only_fsdp_s_own_tensors_are_placed():
     verdicts = {True: Counter(), False: Counter()}
     for rank in range(12):
@@ -135,6 +142,7 @@ def test_where_a_shape_fits_two_meanings_only_fsdp_s_own_tensors_are_placed():
     assert verdicts[True]["refused"] == 0 < verdicts[False]["refused"] < 3
 
 
+@needs_torch(2, 8, reason="uneven strided shards")
 def test_fsdp_over_tensor_parallelism_is_placed_for_every_small_number_of_rows():
     for dp, tp in (2, 4), (3, 2):
         for rank in range(dp * tp):
@@ -157,7 +165,7 @@ def test_copies_of_a_fused_weight_are_placed_while_its_module_lives():
         copy = model.weight.detach().double()
         gc.freeze()
         try:
-            assert judge(copy) == "placed, but not by DCP"
+            assert judge(copy).startswith("placed, but not by DCP" if has_torch(2, 8) else "placed")
         finally:
             gc.unfreeze()
         del model
@@ -228,8 +236,13 @@ def save_and_restore_every_kind(store, run):
     dcp.save({name: state[name] for name in fresh}, storage_writer=StorageWriter(store, run, 3))
     dcp.load(fresh, storage_reader=StorageReader(store, run, 3))
     assert held(fresh) == held({name: state[name] for name in fresh})
-    with pytest.raises(dcp.CheckpointException, match="DCP misplaces the shards of 'fields'"):
+    if has_torch(2, 14):
         dcp.save({"fields": state["fields"]}, storage_writer=StorageWriter(store, run, 4))
+        dcp.load(loaded := {"fields": whole * 0}, storage_reader=StorageReader(store, run, 4))
+        assert loaded["fields"].equal(whole)
+    else:
+        with pytest.raises(dcp.CheckpointException, match="DCP misplaces the shards of 'fields'"):
+            dcp.save({"fields": state["fields"]}, storage_writer=StorageWriter(store, run, 4))
     (weight := nn.Parameter(torch.ones(3))).grad = torch.full((3,), float(rank))
     (optimizer := torch.optim.SGD([weight], momentum=0.9)).step()
     with pytest.raises(dcp.CheckpointException, match=r"'sgd\.state\.0\.momentum_buffer' differs between the ranks"):

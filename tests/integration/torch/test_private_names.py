@@ -24,7 +24,7 @@ for module, name in [
     ("_utils", "_rebuild_tensor_v3"),
     ("_C", "_storage_Use_Count"),
 ]:
-    delattr(importlib.import_module(f"torch.{module}"), name)
+    vars(importlib.import_module(f"torch.{module}")).pop(name, None)
 
 from shardline import VersionError
 from shardline.torch import Checkpointer

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 from harness import PATIENCE
+from torch_ranks import has_torch
 
 PROGRAM = """
 import atexit, concurrent.futures.thread, sys, threading, time
@@ -57,6 +58,8 @@ def run_to_the_end(cluster, last_line):
 
 @pytest.mark.parametrize("road", ROADS)
 def test_it_reaches_a_store_that_has_a_host_name_from_a_host_with_no_agent(healthy, road):
+    if "process" in road and not has_torch(2, 7):
+        pytest.skip("This torch lacks saves in a process.")
     run, said = run_to_the_end(healthy, ROADS[road])
     assert healthy.steps(run) == [1], said
 

@@ -19,9 +19,8 @@ from proxy import PUT, before_nodes, holding
 from torch.distributed.checkpoint.default_planner import _EmptyStateDictLoadPlanner
 from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 from torch.distributed.checkpoint.state_dict_loader import _load_state_dict
-from torch.distributed.checkpoint.state_dict_saver import AsyncCheckpointerType
 from torch.distributed.tensor import Shard
-from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
+from torch_ranks import has_torch, is_identical, mesh_of, on_ranks, random_tensor, spread
 
 import shardline
 from shardline.torch import Checkpointer, StorageReader, StorageWriter
@@ -41,14 +40,19 @@ def assert_is_at(state: Any, step: int) -> None:
 
 
 def save_steps(store: str, run: str, way: str, steps: range) -> None:
+    """A torch that lacks the way's option saves without it."""
     for step in steps:
         options: Any = {"storage_writer": StorageWriter(store, run, step, keep_last=2)}
+        if way == "process" and has_torch(2, 7):
+            options["async_checkpointer_type"] = dcp.state_dict_saver.AsyncCheckpointerType.PROCESS
+        elif way == "cached plans" and has_torch(2, 7):
+            options["planner"] = dcp.DefaultSavePlanner(enable_plan_caching=True)
+        elif way == "no collectives" and has_torch(2, 9):
+            options["use_collectives"] = False
         if way in ("thread", "process"):
-            saving: Any = dcp.async_save(state_at(step), async_checkpointer_type=AsyncCheckpointerType(way), **options)
-            saving.result()
+            dcp.async_save(state_at(step), **options).result()
         else:
-            planner = dcp.DefaultSavePlanner(enable_plan_caching=way == "cached plans")
-            dcp.save(state_at(step), planner=planner, use_collectives=way != "no collectives", **options)
+            dcp.save(state_at(step), **options)
 
 
 def load_steps(store: str, run: str) -> None:

@@ -14,7 +14,7 @@ from torch.distributed.checkpoint.state_dict import get_model_state_dict
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.tensor import DTensor, Replicate, Shard
 from torch.nn.parallel import DistributedDataParallel
-from torch_ranks import on_ranks
+from torch_ranks import needs_torch, on_ranks
 
 from shardline.admin.transfer.exporting import exporting
 from shardline.torch import Checkpointer
@@ -83,6 +83,7 @@ def test_what_ddp_does_not_broadcast_still_fails_the_save(healthy: Cluster) -> N
     assert "'outside.running_mean' differs" in outside
 
 
+@needs_torch(2, 7, reason="`init_sync`")
 def test_a_wrapper_that_was_made_before_the_import_is_found() -> None:
     program = """
 import torch, torch.distributed as dist

@@ -20,7 +20,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor, distribute_tensor
 from torch.nn.parallel import DistributedDataParallel
 from torch.optim import lr_scheduler, swa_utils
-from torch_ranks import on_ranks
+from torch_ranks import has_torch, on_ranks
 
 from integration.torch.oracle import portrait, resumes_as_in_torch, through_torch
 from shardline import InvalidInputError, NotFoundError
@@ -151,7 +151,7 @@ OPTIMIZERS = [
     lambda parameters: optim.AdamW([{"params": [each]} for each in parameters], torch.tensor(0.01)),
     partial(optim.RMSprop, centered=True, momentum=0.5),
     partial(optim.LBFGS, max_iter=2, history_size=4),
-    lambda parameters: optim.Muon([each for each in parameters if each.ndim == 2]),
+    *[lambda parameters: optim.Muon([each for each in parameters if each.ndim == 2])] * hasattr(optim, "Muon"),
     Both,
     CountsInItsGroups,
 ]
@@ -185,7 +185,8 @@ def test_schedulers(ckpt, rate):
         takes_loss = isinstance(scheduler, lr_scheduler.ReduceLROnPlateau)
         return job(model, optimizer, lambda loss: scheduler.step(*[loss] * takes_loss), scheduler=scheduler)
 
-    for number, kind in enumerate(SCHEDULERS):
+    # Before 2.10, chained schedulers share one constant tensor for their base rate. A restore gives each an equal one.
+    for number, kind in enumerate(SCHEDULERS if rate is float or has_torch(2, 10) else SCHEDULERS[:-1]):
         resumes_as_in_torch(ckpt, number, partial(build, kind))
 
 

@@ -15,7 +15,7 @@ from overlapping import assert_failed_for, needs_watched_pages, save_around
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_model_state_dict, get_state_dict
 from torch.distributed.fsdp import fully_shard
-from torch_ranks import Remote, mesh_of, on_ranks
+from torch_ranks import Remote, mesh_of, needs_torch, on_ranks
 
 from shardline import InvalidInputError, Outcome, Shard
 from shardline.torch import Checkpointer, overlap
@@ -146,6 +146,7 @@ def test_a_parameter_that_changes_fails_the_save(ckpt: Checkpointer, how: str) -
 
 
 @pytest.mark.usefixtures("nothing_is_small")
+@needs_torch(2, 8, reason="a count of a storage's users, so the tensor is copied at once")
 def test_a_large_loose_tensor_that_changes_fails_the_save(ckpt: Checkpointer) -> None:
     average = torch.ones(ITEMS)
     assert_failed_for(save_around(ckpt, {"average": average}, lambda: average.mul_(2)), "'average'")

@@ -23,7 +23,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import Replicate, Shard
 from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
-from torch_ranks import on_ranks, random_tensor, spread
+from torch_ranks import has_torch, needs_torch, on_ranks, random_tensor, spread
 
 from shardline import InvalidInputError, Keyed, Outcome
 from shardline.torch import Checkpointer, StorageReader
@@ -134,7 +134,8 @@ def test_an_object_s_ordered_dict_keeps_its_order(healthy: Cluster, ckpt: Checkp
     ckpt.restore({"mixer": (new := Mixer())})
     assert list(new.turns) == ["code", "books", "web"]
     reader = StorageReader(healthy.store, ckpt.run, host=healthy.host("host-0"))
-    assert _load_state_dict_from_keys(storage_reader=reader) == {"mixer": {"turns": dict(old.turns)}}
+    keys = None if has_torch(2, 8) else {"mixer"}
+    assert _load_state_dict_from_keys(keys, storage_reader=reader) == {"mixer": {"turns": dict(old.turns)}}
     dcp.load({"mixer": Mixer()}, storage_reader=reader)
 
 
@@ -259,6 +260,7 @@ def restore_on_another_split(store: str, run: str) -> None:
         torch.testing.assert_close(model(torch.ones(1, 4)) + 0, before(torch.ones(1, 4)) + 0)
 
 
+@needs_torch(2, 8, reason="uneven strided shards")
 def test_fsdp_over_tensor_parallelism_that_does_not_divide_the_rows(healthy: Cluster) -> None:
     on_ranks(healthy, 6, restore_on_another_split, secrets.token_hex(8))
 
@@ -312,6 +314,7 @@ def load_uneven_rows_through_dcp(store: str, run: str) -> None:
         dcp.load({"model": model}, storage_reader=StorageReader(store, run, timeout=20))
 
 
+@needs_torch(2, 8, reason="uneven strided shards")
 def test_dcp_load_refuses_rows_that_dcp_misplaces(healthy: Cluster) -> None:
     on_ranks(healthy, 6, load_uneven_rows_through_dcp, secrets.token_hex(8))
 

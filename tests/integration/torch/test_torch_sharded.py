@@ -19,13 +19,14 @@ from torch.distributed.tensor import DTensor, Partial, Replicate, Shard
 from torch.distributed.tensor.debug import CommDebugMode
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 from torch.distributed.tensor.placement_types import _StridedShard
-from torch_ranks import is_identical, mesh_of, on_ranks, random_tensor, spread
+from torch_ranks import has_torch, is_identical, mesh_of, on_ranks, random_tensor, spread
 
 from shardline import InvalidInputError, Outcome
 from shardline.torch import Checkpointer, PerRank, StorageReader, StorageWriter
 
+# Before 2.8, torch makes strided shards only of equal sizes.
 WHOLES = {
-    "even": random_tensor(1, (24, 12)),
+    "even": random_tensor(1, (24 if has_torch(2, 8) else 36, 12)),
     "uneven": random_tensor(2, (13, 7), torch.bfloat16),
     "with empty shards": random_tensor(3, (1, 2), torch.float8_e4m3fn),
     "cut among replicas": random_tensor(4, (2048, 1030)),
@@ -72,6 +73,7 @@ def every_pair(way: str, is_saving: bool, change: Callable[[torch.Tensor], torch
         for old in chosen
         for new in chosen
         if whole.numel() < 1000 or (old, new) in [("hybrid", "replicated"), ("replicated", "hybrid")]
+        if has_torch(2, 8) or name == "even" or not {old, new} & {"strided", "over tensor parallel"}
     }
 
 
@@ -113,7 +115,8 @@ def test_every_layout_restores_every_other(healthy: Cluster, saving: str, restor
 def parallel_trainer(shape: tuple[int, ...], names: tuple[str, ...], steps: int) -> Any:
     torch.manual_seed(steps)
     mesh = init_device_mesh("cpu", shape, mesh_dim_names=names)
-    model = nn.Sequential(nn.Linear(7, 18), nn.ReLU(), nn.Linear(18, 7))
+    inner, outer = (18, 7) if has_torch(2, 8) else (20, 8)
+    model = nn.Sequential(nn.Linear(7, inner), nn.ReLU(), nn.Linear(inner, outer))
     if "tp" in names:
         parallelize_module(model, mesh["tp"], {"0": ColwiseParallel(), "2": RowwiseParallel()})
     fully_shard(model, mesh=mesh[tuple(name for name in names if name != "tp")])
@@ -184,7 +187,7 @@ def save_what_cannot_be(store: str, run: str) -> str:
         DTensor.from_local(torch.ones(4), mesh_of(2), [Partial()]),
         layouts()["strided"](WHOLES["even"]),
     )
-    with pytest.raises(dcp.CheckpointException, match="key:w has overlapping chunks"):
+    with pytest.raises(dcp.CheckpointException, match="key:w has overlapping chunks" if has_torch(2, 12) else None):
         dcp.save({"w": strided}, storage_writer=StorageWriter(store, run, 0))
     dcp.save({"w": WHOLES["even"]}, storage_writer=StorageWriter(store, run, 0))
     with pytest.raises(dcp.CheckpointException, match="strided shards of 'w'"):

@@ -14,6 +14,7 @@ from harness import PATIENCE, Cluster, eventually
 from hosted import Hosted
 from proxy import PUT, before_nodes, holding
 from recorded_training import FATAL_STEP
+from torch_ranks import needs_torch
 
 from shardline.local.ports import Ports
 
@@ -114,6 +115,7 @@ def test_an_elastic_restart_with_two_agents_resumes_by_itself(cluster: Cluster, 
     assert cluster.steps("run") == [10, 20]
 
 
+@needs_torch(2, 7, reason="FSDP2 on the CPU")
 def test_the_example_learns_and_resumes(cluster: Cluster) -> None:
     lines: list[str] = []
     for steps in (30, 60):

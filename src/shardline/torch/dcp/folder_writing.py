@@ -19,6 +19,7 @@ from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.torch.dcp import unpickling
 from shardline.torch.dcp.folders import register_types_for
 from shardline.torch.dcp.paths import paths_in
+from shardline.torch.insides import free_saved_tensors
 from shardline.torch.tensors import dtype_named
 from shardline.torch.values import from_plain
 
@@ -44,6 +45,7 @@ def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) ->
         contents = [_tensor_of(slab, data) for slab, data in zip(batch, exporter.read(batch), strict=True)]
         results.append(_write(writer, plan, contents))
         del contents
+        free_saved_tensors()
     if per_rank := [each.name for each in tensors if each.dtype == PER_RANK and each.name in values]:
         with durable_file(folder / PER_RANK_NAME) as file:  # An import turns these lists back.
             file.write(f"{json.dumps(per_rank)}\n".encode())

@@ -18,7 +18,7 @@ from torch.distributed.checkpoint.default_planner import _EmptyStateDictLoadPlan
 from torch.distributed.checkpoint.planner import LoadItemType
 from torch.futures import Future
 
-from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, Shard, UnavailableError
+from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, Shard, ShardlineError, UnavailableError
 from shardline.adapter import (
     PER_RANK,
     StoreAddress,
@@ -94,8 +94,20 @@ class StorageReader(dcp.StorageReader):
         self._store, self._run, self._asked_step = check_store(store), check_run_name(run), step
         self.load_id = secrets.token_hex(16)
         self._options = options
+        self._failure: ShardlineError | None = None
 
     def read_metadata(self) -> dcp.Metadata:
+        """A load swallows what this raises, and in some releases even the message. So there the next hook raises it."""
+        self._failure = None
+        try:
+            return self._metadata()
+        except ShardlineError as error:
+            if not frame_of("_load_state_dict"):
+                raise
+            self._failure = error
+            return dcp.Metadata({}, {})
+
+    def _metadata(self) -> dcp.Metadata:
         """Ranks may see different steps here, so this is only for planning. `read_data` picks one step for all."""
         let_loaders_be_asked()
         found, tensors = self._list()
@@ -125,7 +137,8 @@ class StorageReader(dcp.StorageReader):
         return dcp.Metadata(described, paths, storage_meta=meta)
 
     def set_up_storage_reader(self, metadata: dcp.Metadata, is_coordinator: bool, *args: Any, **kwargs: Any) -> None:
-        pass
+        if self._failure:
+            raise self._failure
 
     def prepare_local_plan(self, plan: dcp.LoadPlan) -> dcp.LoadPlan:
         return plan

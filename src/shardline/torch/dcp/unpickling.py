@@ -302,6 +302,21 @@ class Unpickler(pickle._Unpickler):
         return type(f"{module}.{name}", (_Unknown,), {})
 
 
+class _Outliner(Unpickler):
+    """Reads no tensor's bytes. Before 2.12, `torch.load` reads them all even for the meta device."""
+
+    def load(self) -> Any:
+        vars(self)["persistent_load"] = _storage_without_bytes  # in place of the one that `torch.load` has set
+        return super().load()
+
+
+def _storage_without_bytes(name: tuple[Any, ...]) -> torch.TypedStorage:
+    _, kind, _, _, count = name
+    dtype = torch.uint8 if kind is torch.UntypedStorage else kind.dtype
+    storage = torch.UntypedStorage(count * dtype.itemsize, device="meta")
+    return torch.TypedStorage(wrap_storage=storage, dtype=dtype, _internal=True)
+
+
 class StateUnpickler(Unpickler):
     """For a state that a trainer has pickled itself, and of which nothing may be dropped."""
 
@@ -386,7 +401,8 @@ def load_tensor(file: Any, device: str) -> torch.Tensor:
         if b"numpy" in _open_archive(file).get_record("data.pkl"):
             raise pickle.UnpicklingError("it has something of NumPy's in the place of a tensor")
         file.seek(0)
-        tensor = torch.load(file, device, pickle_module=sys.modules[__name__], weights_only=False)
+        module: Any = SimpleNamespace(__name__=__name__, Unpickler=_Outliner if device == "meta" else Unpickler)
+        tensor = torch.load(file, device, pickle_module=module, weights_only=False)
         if not isinstance(tensor, torch.Tensor):
             raise pickle.UnpicklingError("it has something else in the place of a tensor")
         charge(tensor.nbytes)
