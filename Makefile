@@ -17,11 +17,18 @@ PYTEST := $(BIN)/pytest --dist load --maxschedchunk 1
 # Most tests run a store of a dozen processes, which mostly wait, so each test gets about two cores.
 JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 2 ? 2 : n)))
 
-# Each is a version of Python and one of torch.
-OTHER_PYTHONS := 3.12.1-2.13.0 3.13.0-2.14.1
-VERSION_TESTS := tests/unit/test_exits.py tests/unit/test_closing.py tests/integration/save/test_outcomes.py \
-	tests/integration/save/test_exit_without_close.py tests/integration/torch/test_saves_at_exit.py \
-	$(wildcard tests/integration/torch/test_dcp_*.py)
+# Each is a version of conda's Python, one of torch and one of NumPy. Python 3.12.1 refuses threads at exit.
+OLDEST := 3.11-2.6-1.26
+NEWEST := 3.13-2.14-2
+OTHER_PYTHONS := $(OLDEST) 3.12.1-2.10-2 $(NEWEST)
+WHEEL_ENVIRONMENTS ?= $(OLDEST) $(NEWEST)
+
+# What depends on how Python exits, and what depends on the insides of torch or NumPy. VERSION_TESTS=... runs others.
+EXIT_TESTS := tests/unit/test_exits.py tests/unit/test_closing.py tests/integration/save/test_outcomes.py \
+	tests/integration/save/test_exit_without_close.py tests/integration/torch/test_saves_at_exit.py
+VERSION_TESTS := $(wildcard tests/integration/torch/test_dcp_*.py) tests/integration/torch/test_wrapper_tensors.py \
+	tests/integration/torch/test_places.py tests/integration/admin/test_transfer_drops_nothing.py \
+	tests/integration/torch/test_torchrun.py::test_a_killed_job_resumes_from_its_last_overlapped_snapshot_on_3_ranks
 
 # The simulator makes about 60 faults a seed.
 SEEDS ?= 10000
@@ -67,10 +74,14 @@ rest-simulated:
 test-trainers: .venv-trainers/installed
 	$(TRAINERS_BIN)/pytest --numprocesses $$(($(JOBS) / 2)) --maxprocesses 6 --dist load --maxschedchunk 1 tests/trainers
 
-# What depends on how Python exits, or on the insides of DCP. Python 3.12.1 refuses threads at exit.
-test-pythons: $(OTHER_PYTHONS:%=.venv-%/installed)
-	for each in $(OTHER_PYTHONS); do LD_LIBRARY_PATH="$(CURDIR)/.venv-$$each/conda/lib" \
-		.venv-$$each/bin/pytest --numprocesses 2 $(VERSION_TESTS) || exit; done
+test-pythons: $(OTHER_PYTHONS:%=test-on-%)
+test-on-$(OLDEST): EXIT_TESTS :=
+test-on-3.12.1-%: VERSION_TESTS := tests/integration/torch/test_places.py
+
+# For example `make test-on-3.12-2.8-2 VERSION_TESTS=tests/integration/torch`.
+.PRECIOUS: .venv-3.%/installed
+test-on-%: .venv-%/installed
+	PATH="$$PATH:$(CURDIR)/$(BIN)" .venv-$*/bin/pytest --numprocesses 2 $(EXIT_TESTS) $(VERSION_TESTS)
 
 # Two installs at once would write the same files in src/.
 environments: .venv/installed-dev .venv-trainers/installed $(OTHER_PYTHONS:%=.venv-%/installed)
@@ -104,15 +115,14 @@ machine-arm machine-nfs: machine-%: .venv/installed
 	tests/machines/$* build/machines/$* "$(CURDIR)/$(BIN)/python"
 
 # The wheel is built from the sdist. auditwheel checks which C libraries it needs, and gives it its manylinux tag.
-# It is also tried on each Python whose absolute path is in WHEEL_PYTHONS.
+# Trying it takes micromamba, unless WHEEL_ENVIRONMENTS is empty.
 wheel: | $(BIN)/pip
 	$(PIP) auditwheel build patchelf
 	rm -rf build/package
 	$(BIN)/python -m build --quiet --outdir build/package
 	PATH="$(CURDIR)/$(BIN):$$PATH" $(BIN)/auditwheel repair --wheel-dir build/package build/package/*.whl
 	rm build/package/*-linux_*.whl
-	.ci/try-installs build/package/*.tar.gz build/package/*-py3-none-manylinux*.whl \
-		"$(CURDIR)/$(BIN)/python" $(WHEEL_PYTHONS)
+	.ci/try-installs build/package/*.tar.gz build/package/*-py3-none-manylinux*.whl $(WHEEL_ENVIRONMENTS)
 
 $(BIN)/pip:
 	@$(PYTHON) -c 'import sys; sys.version_info >= (3, 11) or sys.exit("Python 3.11 or later is needed: set PYTHON.")'
@@ -132,14 +142,8 @@ $(BIN)/pip:
 	$(TRAINERS_PIP) --no-deps --requirement tests/trainers/requirements-no-deps.txt
 	@touch $@
 
-# Torch comes from conda-forge, since PyPI's brings gigabytes of CUDA. Python comes from pyenv, since conda-forge's
-# 3.12.1 is built without `os.memfd_create`.
-.venv-3.%/installed: python = 3.$(firstword $(subst -, ,$*))
 .venv-3.%/installed: $(SOURCES)
-	"$$(pyenv prefix $(python))/bin/python" -m venv --clear $(@D)
-	micromamba create --quiet --yes --prefix "$(CURDIR)/$(@D)/conda" --channel conda-forge \
-		python=$(basename $(python)) 'pytorch=$(lastword $(subst -, ,$*))=cpu_*'
-	rm -f $(@D)/conda/lib/libpython3*  # It would take the place of pyenv's.
-	packages=lib/python$(basename $(python))/site-packages; echo "$(CURDIR)/$(@D)/conda/$$packages" > $(@D)/$$packages/conda.pth
-	$(@D)/bin/pip install -qq --disable-pip-version-check --editable . hypothesis pytest pytest-timeout pytest-xdist
+	.ci/make-conda-env $(@D) 3.$*
+	$(@D)/bin/pip install -qq --disable-pip-version-check --editable '.[torch]' \
+		hypothesis pytest pytest-timeout pytest-xdist safetensors zstandard
 	@touch $@

@@ -79,6 +79,8 @@ Each page records one design decision: the problem, the options that were tried 
 - [Giving a host back to its service agent](service-agent.md)
 - [Preemption under Slurm, and watching snapshots](preemption-and-watching-snapshots.md)
 - [Saves at exit, and other versions](saves-at-exit.md)
+- [Running in the environments that labs pin](pinned-environments.md)
+- [Staging tensors that wrap others](wrapper-tensors.md)
 - [What handles a failure, and how a program ends](handling-failures.md)
 - [A cheap watch](a-cheap-watch.md)
 - [Partners follow from the racks](racks.md)
