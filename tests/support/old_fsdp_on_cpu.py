@@ -4,7 +4,8 @@ import torch
 from torch.distributed.fsdp._fully_shard import _fsdp_collectives
 
 if not hasattr(torch.cpu.Stream, "record_event"):
-    torch.cpu.Stream.record_event = torch.cpu.Stream.wait_event = lambda *_: None
+    torch.cpu.Stream.record_event = lambda *_: torch.cpu.Event()
+    torch.cpu.Stream.wait_event = lambda *_: None
     # Gloo cannot average, and the copy that gathers a weight must not count as a change to it.
     _fsdp_collectives._get_gradient_divide_factors = lambda group, other, *_: (
         group.size(),
