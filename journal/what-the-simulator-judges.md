@@ -48,7 +48,7 @@ Half of these seeds' restores of the latest step ask for `"held"`. One of them i
 | held is not saved | A snapshot's outcome was "committed", or a save's was "held" or "staged". |
 | final outcome | A snapshot was committed, though a rank left it out or heard that it had failed or been skipped. |
 | order of commits, fence, rollback | A snapshot was committed after a later call of its launch, after a newer launch's first snapshot though it was taken behind the fence or that launch had committed, or after its own launch had rewound. |
-| timer | A snapshot from before its launch's last restore was committed, though no rank had left, no agent was lost or stopped since the uncommitted held snapshot before it, and nobody had asked for it. For a rescue, all causes since the launch's last commit began count. |
+| timer | A snapshot from before its launch's last restore was committed, though no rank had left, no agent was lost or stopped since the uncommitted held snapshot before it, nobody had asked for it, and no timer was due as it was taken or as its commit began before that restore. For a rescue, all causes since the launch's last commit began count. |
 | retention | A rescued commit retired an ordinary one, or rescued commits piled up. |
 | save skipped for a snapshot | A rank with no save in flight skipped a save, though at most one of its snapshots lacked an outcome, and the last mirror had not failed. Or fewer than three of its snapshots could need an arena. |
 | needless skip, undisturbed snapshots | A rank that had heard every outcome skipped a snapshot. On a healthy store, a snapshot was not held, whether or not commits ran beside it. |

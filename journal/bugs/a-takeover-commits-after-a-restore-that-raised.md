@@ -1,6 +1,6 @@
 # A takeover's first snapshot commits after a restore that has raised
 
-**This is open.** The simulator found it, in seed 99009754.
+**This is settled: [the check was wrong](../replaced-tests/reads-end-no-work.md).** The simulator found it, in seed 99009754.
 
 **How it shows.** A job that had taken a run over owed a first commit. Its restore of a named step raised `NotFoundError`, and its snapshot of step 5 committed afterwards. The check `timer` forbids a commit after a restore while the job is well.
 

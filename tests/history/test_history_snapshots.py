@@ -49,6 +49,10 @@ class Snapshots(Story):
         self.launches[1].racks = dict(zip(("host-0", "host-1"), racks, strict=True))
         return self
 
+    def committing_every(self, seconds: float) -> Self:
+        self.launches[1].commit_every = seconds
+        return self
+
     def die(self) -> Self:
         return self.add(record.Gone(1, 0))
 
@@ -257,6 +261,14 @@ STORIES = {
     "one that a timer commits after a rollback": (
         "rollback",
         Snapshots().roll_back().add(record.Committed(1, 0, 2)).snapshot(1, 3),
+    ),
+    "one whose commit was due before the rollback": (
+        "",
+        Snapshots().committing_every(0.01).roll_back().add(record.Committed(1, 0, 2)).snapshot(1, 3),
+    ),
+    "one whose commit fell due only after the rollback": (
+        "rollback",
+        Snapshots().committing_every(100).roll_back().add(record.Committed(1, 0, 2), after=200).snapshot(1, 3),
     ),
     "one that is committed after a rollback, as a mirror is lost": (
         "",

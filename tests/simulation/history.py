@@ -39,6 +39,7 @@ class Launch:
     """An earlier launch of the same processes, whose step and age this one takes over."""
     read_only: bool = False
     mirror: bool = field(default=True, kw_only=True)
+    commit_every: float = field(default=math.inf, kw_only=True)
     epoch: int = 0
     """As the catalog has it. A launch that is slow to join may have started before one with a lower epoch."""
     hosts: set[str] = field(default_factory=set)

@@ -133,7 +133,7 @@ class Job:
             for rank in range(size if hosts else 0)
         ]
         self.launch.hosts = {rank.process.machine for rank in self._ranks}
-        self.launch.mirror = program.mirror
+        self.launch.mirror, self.launch.commit_every = program.mirror, program.commit_every
         options = {key: value for key, value in vars(program).items() if key not in ("actions", "elder")}
         cluster.note(f"starts on {model.run} with {options}", name)
         for rank in self._ranks:

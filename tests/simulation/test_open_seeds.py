@@ -20,10 +20,3 @@ def test_a_seed_that_has_failed_breaks_no_promise(seed):
     violations = simulate(seed).violations
     assert all(each.name == "storm: false catalog loss" for each in violations), violations
     demand(not violations, str(violations))
-
-
-@open_bug("A takeover's first snapshot commits after a restore that has raised.")
-def test_no_snapshot_commits_after_a_restore_that_has_raised():
-    violations = simulate(99009754).violations
-    assert all(each.name == "timer" for each in violations), violations
-    demand(not violations, str(violations))

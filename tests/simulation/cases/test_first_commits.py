@@ -6,6 +6,7 @@ import contextlib
 import pytest
 
 from shardline.coordinator.launch import restores, succession
+from shardline.coordinator.records.rules import find_step, pins
 from simulation.cases.test_from_memory import HELD, start
 from simulation.cases.test_late_commits import delay_uploads
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
@@ -13,7 +14,7 @@ from simulation.cluster import Shape
 from simulation.programs import Action
 from simulation.scenario import play
 
-NAMED = Action("restore older", step=1)
+NAMED, ABSENT = Action("restore older", step=1), Action("restore older", step=77)
 
 
 @pytest.mark.parametrize(
@@ -21,6 +22,7 @@ NAMED = Action("restore older", step=1)
     [
         *[(HELD, ""), (Action("restore"), ""), (Action("restore"), "the rollback does not wait")],
         *[(HELD, "nothing is owed"), (NAMED, ""), (NAMED, "nothing is owed")],
+        *[(ABSENT, ""), (ABSENT, "nothing is owed"), (NAMED, "the step is not found")],
     ],
 )
 def test_a_job_restores_while_its_first_snapshot_is_being_committed(restore, bug, monkeypatch):
@@ -38,6 +40,8 @@ def test_a_job_restores_while_its_first_snapshot_is_being_committed(restore, bug
         monkeypatch.setattr(restores, "owed_snapshots", lambda *_: [])
     if bug == "nothing is owed":
         monkeypatch.setattr(succession, "owed_snapshots", lambda heir, *_: heir.ledger.uncommitted_snapshots())
+    if bug == "the step is not found":
+        monkeypatch.setattr(pins, "find_step", lambda run, step: None if step else find_step(run, step))
     with pytest.raises(AssertionError, match="timer") if bug else contextlib.nullcontext():
         play(script, Shape(domains=3, hosts=3))
 

@@ -7,6 +7,7 @@ import pytest
 from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.planner import Planner
+from shardline.errors import StorageError
 from simulation.cases.test_from_memory import HELD, start
 from simulation.cases.test_outages import step_of
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
@@ -27,10 +28,16 @@ def delay_uploads(monkeypatch, seconds_by_step):
 
 
 def test_a_rescue_that_a_reader_has_asked_for_commits_a_later_snapshot_too(monkeypatch):
+    async def fail_step_2_late(self, grant, part):
+        if grant.attempt.step == 2:
+            await asyncio.sleep(5)
+            raise StorageError("The upload has failed.")
+        return await upload(self, grant, part)
+
     async def script(cluster, history):
-        delay_uploads(monkeypatch, {2: 100})
+        monkeypatch.setattr(Uploader, "upload", fail_step_2_late)
         actions = [Action("save"), Action("snapshot"), Action("snapshot", 10), Action("restore"), FOR_GOOD]
-        await outcomes(start(cluster, history, ["host0", "host1"], actions, commit_every=1), 2)
+        await outcomes(start(cluster, history, ["host0", "host1"], actions), 2)
         await asyncio.sleep(2)
         with monkeypatch.context() as patch:  # as it seems to a new leader
             patch.setattr(Membership, "are_workers_failing", lambda *_: True)
@@ -38,6 +45,7 @@ def test_a_rescue_that_a_reader_has_asked_for_commits_a_later_snapshot_too(monke
         await asyncio.sleep(15)
         assert [(each.attempt.step, each.is_rescue) for each in history.commits] == [(1, False), (3, True)]
 
+    upload = Uploader.upload
     play(script, SHAPE)
 
 

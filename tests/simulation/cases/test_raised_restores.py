@@ -5,7 +5,6 @@ from collections.abc import Callable
 from typing import Any
 
 import pytest
-from open_bugs import demand, open_bug
 
 from shardline.agent.save.upload import Uploader
 from shardline.agent.server import Conversation
@@ -197,21 +196,24 @@ def test_a_lost_mirror_commits_a_later_snapshot_too_though_a_restore_has_followe
 
 
 @pytest.mark.parametrize("commit_every", [10, 1200])
-def test_a_restore_ends_the_commit_that_a_timer_has_begun(commit_every: float, monkeypatch: pytest.MonkeyPatch) -> None:
+@pytest.mark.parametrize("verb", ["restore", "rewind"])
+def test_only_a_rewind_ends_the_commit_that_a_timer_has_begun(verb, commit_every, monkeypatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         async def upload_slowly(*arguments: Any) -> Any:
             begun.append(cluster.loop.now)
             await asyncio.sleep(40)
             return await upload(*arguments)
 
-        actions = [Action("save"), Action("snapshot"), Action("restore", after_seconds=35), FOR_GOOD]
-        await outcomes(Job(cluster, history, MODEL, Program(actions, 2, commit_every=commit_every)), 2)
+        actions = [Action("save"), Action("snapshot"), Action(verb, after_seconds=35, step=1), FOR_GOOD]
+        await outcomes(Job(cluster, history, MODEL, Program(actions, 2, keep_last=1, commit_every=commit_every)), 2)
         upload, begun = Uploader.upload, list[float]()
         with monkeypatch.context() as patch:
             patch.setattr(Uploader, "upload", upload_slowly)
             await asyncio.sleep(200)
-        assert begun and max(begun) < history.restores[0].began and committed_steps(history) == [1]
-        assert await flush(cluster) == 2
+        assert begun and max(begun) < history.restores[0].began
+        assert committed_steps(history) == ([1] if verb == "rewind" else [1, 2])
+        reader = Job(cluster, history, MODEL, Program([Action("restore", step=1)], 1, read_only=True))
+        assert await step_of(reader, history, 20) == 1, "it has retired the step that the job went back to"
 
     play(script, SHAPE)
 
@@ -253,7 +255,8 @@ def test_a_second_rollback_gets_its_step_though_a_commit_is_overdue(
         job = Job(cluster, history, MODEL, Program(actions, 2, keep_last=1, commit_every=10, uses_all_hosts=True))
         await asyncio.sleep(30)
         assert await outcomes(job, 3) == ["committed", "held", "held"] and not job.errors
-        assert len(history.restores) == 4 and [each.attempt.step for each in history.commits] == [1]
+        assert [each.version.step for each in history.restores] == [1] * 4
+        assert [(each.attempt.restores, each.is_rescue) for each in history.commits] == [(0, False), (1, True)]
 
     upload = Uploader.upload
     monkeypatch.setattr(Uploader, "upload", upload_slowly)
@@ -272,11 +275,11 @@ def test_a_commit_that_stands_still_holds_up_no_restore_from_memory(monkeypatch:
     play(script, SHAPE)
 
 
-@open_bug("Each restore ends the commit that the timer has begun.")
+@pytest.mark.parametrize("delay", [0, 0.1])
 @pytest.mark.parametrize("waits", [True, False])
 @pytest.mark.parametrize("is_held", [True, False])
 def test_a_job_that_restores_after_every_snapshot_still_commits(
-    is_held: bool, waits: bool, monkeypatch: pytest.MonkeyPatch
+    is_held: bool, waits: bool, delay: float, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     async def upload_slowly(*arguments: Any) -> Any:
         await asyncio.sleep(5)
@@ -286,9 +289,10 @@ def test_a_job_that_restores_after_every_snapshot_still_commits(
         read = Action("restore", is_held=True) if is_held else Action("restore", step=1)
         actions = [Action("save"), *[Action("snapshot", 2, waits), read] * 20, FOR_GOOD]
         job = Job(cluster, history, MODEL, Program(actions, 2, keep_last=9, commit_every=10, uses_all_hosts=True))
+        cluster.network.delays["host1"] = delay  # so that host0 restores before the snapshot is whole
         await asyncio.sleep(45)
         assert not job.errors
-        demand(sum(each.attempt.is_snapshot for each in history.commits) >= 2, "the commits have stopped")
+        assert sum(each.attempt.is_snapshot for each in history.commits) >= 2, "the commits have stopped"
 
     upload = Uploader.upload
     monkeypatch.setattr(Uploader, "upload", upload_slowly)

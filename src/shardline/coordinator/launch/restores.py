@@ -130,19 +130,8 @@ class Restores:
         token, overwrite = self._ledger.launch.token, self._membership.may_overwrite()
 
         def pin(held: Held | None, warning: str, refusal: str, run: Run) -> None:
-            opened = self._ledger.opened()
             rules.pin_restore(
-                run,
-                token,
-                number,
-                asked.step,
-                asked.rewinds,
-                overwrite,
-                refusal,
-                asked.want,
-                held,
-                asked.cursor,
-                self._saves.schedule.is_needed and not (opened and opened.is_free_to_reopen),
+                run, token, number, asked.step, asked.rewinds, overwrite, refusal, asked.want, held, asked.cursor
             )
             rules.warn_restore(run, token, number, warning)
 
