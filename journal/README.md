@@ -90,6 +90,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [The leader asks the hosts that do not call](asking-late-hosts.md)
 - [A fence ends no snapshot](fences-end-no-snapshot.md)
 - [Giving a snapshot up](giving-a-snapshot-up.md)
+- [No read and no copy ends uncommitted work](reads-end-no-work.md)
 
 ## Restores
 

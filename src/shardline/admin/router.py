@@ -104,7 +104,7 @@ class _Route:
         self._own: RunCoordinator | None = None
         self._running = contextlib.AsyncExitStack()
         self._starting = asyncio.Lock()
-        self._needs_leader = self._is_of_older_format = False
+        self._needs_leader = self._is_of_older_format = self._ends_jobs = False
         self._refusal: VersionError | None = None
         self._may_write, self._looks_for_leader, self._has_a_launch = True, True, False
 
@@ -123,6 +123,9 @@ class _Route:
                 return await self._leader.call(request, reply_type, held_seconds)
             self._hang_up()
         is_reader = isinstance(request, api.HostStatus) and all(each.read_only for each in request.members)
+        is_removal = isinstance(request, operator_api.Remove) and request.gives_up == "run"
+        if (is_removal or isinstance(request, operator_api.Rewind)) and not self._ends_jobs:
+            self._ends_jobs, self._own = True, None if self._refusal else self._own
         own = await self.own()
         if self._refusal and isinstance(request, api.HostStatus | operator_api.Flush) and not is_reader:
             raise self._refusal
@@ -146,7 +149,7 @@ class _Route:
                 await self._running.aclose()
                 own = await RunCoordinator.beside(self._objects, self._run, self._may_write)
                 self._is_of_older_format = own.entry.format < RECORD_FORMAT
-                self._refusal = await refusal_by_older_job(own.entry)
+                self._refusal = await refusal_by_older_job(own.entry, passes_silence=self._ends_jobs)
                 self._own = await RunCoordinator.beside(self._objects, self._run, False) if self._refusal else own
                 await self._running.enter_async_context(self._own.running(self._client))
             return self._own

@@ -7,7 +7,7 @@ from typing import TypeVar
 import msgspec
 
 from shardline.coordinator.context import LeaderContext
-from shardline.coordinator.launch.imports import snapshots_beyond
+from shardline.coordinator.launch.imports import may_hide_a_save, snapshots_beyond
 from shardline.coordinator.launch.keeping import why_not_kept
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.records import arrivals, marks, rules
@@ -100,8 +100,10 @@ class Arrivals:
         if not (offer.purpose == "copy" and arrivals.becomes_latest(run, offer)):
             return
         watched = {token: each.missing for token, each in self._launches(run.name).items()}
-        for token, newest in snapshots_beyond(run, watched, offer.checkpoint.step):
+        for token, newest in snapshots_beyond(run, watched, offer.checkpoint.step - 1):
             arrivals.require_not_ended_by(run, token, newest, offer.checkpoint.step)
+        for token in may_hide_a_save(run, watched, clock.now()):
+            arrivals.require_not_ended_by(run, token, None, offer.checkpoint.step)
 
     async def _commit(self, request: CommitCopy) -> None:
         context, save, original = self._context, request.save, request.offer.checkpoint

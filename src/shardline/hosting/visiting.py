@@ -34,8 +34,14 @@ async def reach_leader(objects: Objects, run: str, is_needed: bool) -> LeaderCli
     return None
 
 
-async def refusal_by_older_job(entry: Entry) -> VersionError | None:
-    """Return one if a leader of an earlier release serves a launch. It could not read a record that we write."""
+def has_older_job(entry: Entry) -> bool:
+    """Whether a job of an earlier release may be running. It could not read a record that we write."""
+    writers = (each for each in entry.run.launches if not (each.read_only or each.has_ended))
+    return entry.format < RECORD_FORMAT and any(each.epoch >= entry.run.writer_epoch for each in writers)
+
+
+async def refusal_by_older_job(entry: Entry, passes_silence: bool) -> VersionError | None:
+    """Return one if a leader of an earlier release serves a launch, or may do so out of our reach."""
     seat, is_in_use = unpack_seat(entry.seat), any(not each.has_ended for each in entry.run.launches)
     if entry.format < RECORD_FORMAT and is_in_use and seat:
         try:
@@ -46,6 +52,11 @@ async def refusal_by_older_job(entry: Entry) -> VersionError | None:
                     f"A job of an earlier release has run {entry.run.name!r} open: {error} Use that release, or stop "
                     "the job, flush the run with that release, and stop its agents."
                 )
+    if has_older_job(entry) and not passes_silence:
+        return VersionError(
+            f"A job of an earlier release has not closed run {entry.run.name!r}, and its hosts do not answer. Use "
+            "that release. If the job is gone, start a new one, or `shardline rewind` the run to its latest step."
+        )
     return None
 
 

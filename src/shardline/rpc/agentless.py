@@ -6,7 +6,7 @@ from collections.abc import AsyncIterator, Callable, Coroutine
 from typing import Any, TypeVar
 
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
-from shardline.format.records import Checkpoint, check_run_name
+from shardline.format.records import IMPORT, Checkpoint, check_run_name
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.protocol.coordinator_api import (
     HostStatus,
@@ -41,7 +41,7 @@ class AgentlessLaunch:
         ]
         for member in self._members:
             member.awaits_rescue = False
-        scope, name = leader.client.scope, clock.new_name(8)
+        scope, name = leader.client.scope, ("" if read_only else IMPORT) + clock.new_name(8)
         self.news = HostStatus(
             LaunchId(check_run_name(run), scope.own_launch(run, name) if scope else name), 0, self._members
         )

@@ -38,7 +38,7 @@ def test_a_verb_changes_nothing_under_that_release_s_job(folder, monkeypatch):
         job.commit(1)
         entry = folder.entry("run")
         patch.setattr("shardline.hosting.visiting.RECORD_FORMAT", entry.format + 1)
-        assert run_on_new_loop(refusal_by_older_job(entry)) is None
+        assert run_on_new_loop(refusal_by_older_job(entry, passes_silence=True)) is None
         patch.setattr(handshake, "PROTOCOL_VERSION", handshake.PROTOCOL_VERSION + 1)
         patch.setattr("shardline.hosting.visiting._HAIL_SECONDS", PATIENCE)
         with pytest.raises(VersionError, match="earlier release"):

@@ -1,4 +1,4 @@
-"""This release meets a running job of an earlier one. These are open bugs.
+"""This release meets a running job of an earlier one.
 
 A copy of this release with lower version numbers stands for the earlier one, in the job and in its agent.
 """
@@ -10,10 +10,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy
 import psutil
 import pytest
 from harness import PATIENCE
-from open_bugs import beside_a_control, demand
 
 import shardline
 from shardline.errors import VersionError
@@ -23,6 +23,7 @@ LOWER_VERSIONS = {
     "protocol": "PROTOCOL_VERSION -= 1",
     "format": "RECORD_FORMAT -= 1\nREADABLE_RECORD_FORMATS = READABLE_RECORD_FORMATS[:-1]",
 }
+NEWER = {"rank": 0, "world_size": 1, "launch": "b", "host": "newer"}
 JOB = """
 import sys, numpy, shardline
 ckpt = shardline.Checkpointer(sys.argv[1], "run", rank=0, world_size=1, launch="a", host="older", timeout=120)
@@ -58,18 +59,32 @@ def start_a_job(folder):
     folder.launch("run", 1, hosts=1).close()
 
 
-def keep_out_of_reach(folder):
+def branch(folder):
+    with shardline.Checkpointer(folder.store, "branch", start_from=("run", 1), **NEWER) as job:
+        job.restore({"w": numpy.zeros(9)})
+
+
+def out_of_reach(folder):
     command = ["agent", "--store", folder.store]
     agents = [each.pid for each in psutil.process_iter(["cmdline"]) if (each.info["cmdline"] or [])[3:6] == command]
     assert agents
-    with folder.frozen(*agents):
+    return folder.frozen(*agents)
+
+
+def keep_out_of_reach(folder):
+    with out_of_reach(folder):
         shardline.Admin(folder.store).keep("run", 1)
 
 
-@beside_a_control("act", verify, start_a_job, keep_out_of_reach, reason="Every new record has the new format.")
+def read_out_of_reach(folder):
+    with out_of_reach(folder), shardline.Checkpointer(folder.store, "run", read_only=True, **NEWER) as reader:
+        assert reader.restore(state := {"w": numpy.zeros(9)}) == 1 and state["w"].all()
+
+
+@pytest.mark.parametrize("act", [verify, start_a_job, branch, keep_out_of_reach, read_out_of_reach])
 def test_an_earlier_release_s_job_is_not_stopped_by_this_one(folder, older_job, act):
     """A job that meets such a record fails only at its deadline, so the test does not wait for that."""
-    with contextlib.suppress(VersionError):
+    with contextlib.nullcontext() if act in (verify, read_out_of_reach) else pytest.raises(VersionError):
         act(folder)
-    demand(folder.entry("run").format < RECORD_FORMAT, "the running job cannot read its run's newest record")
+    assert folder.entry("run").format < RECORD_FORMAT, "the running job cannot read its run's newest record"
     assert older_job.communicate("\n", PATIENCE)[0] == "committed\n"

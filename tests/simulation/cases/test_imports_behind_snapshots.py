@@ -7,10 +7,12 @@ import sys
 import numpy as np
 import pytest
 
+from shardline.admin.router import Router
 from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch.imports import ImportGuard
 from shardline.errors import RefusedError
+from shardline.objects.patient import Patient
 from shardline.protocol.coordinator_api import GetUploadAssignment
 from shardline.rpc.agentless import AgentlessLaunch
 from shardline.rpc.client import Client, LeaderClient
@@ -237,3 +239,46 @@ def test_an_import_does_not_end_a_dead_job_s_save_that_is_being_uploaded(monkeyp
         assert await resumed_step(story, job) == 1
 
     tell(script, SHAPE)
+
+
+@pytest.mark.parametrize("seconds", [3, 30])
+def test_nor_does_it_end_one_of_which_the_leader_has_not_heard(seconds):
+    async def script(story):
+        story.start(*story.servers)
+        await outcomes(job := story.job(Action("save"), Action("save", 2), FOR_GOOD, ranks=3), 1)
+        cut_off(story.cluster, story.cluster.hosts)
+        await asyncio.sleep(3)
+        job.kill()
+        importing = begin_import(story, 2)
+        await asyncio.sleep(seconds)
+        heal(story.cluster)
+        assert await importing, "the import was not refused"
+        await asyncio.sleep(20)
+        assert story.history.commits[-1][:2] == (job.launch, job._ranks[0].last_call.attempt)
+
+    tell(script, SHAPE)
+
+
+@pytest.mark.parametrize("desk", [NEAR_DESK, FAR_DESK])
+def test_an_import_takes_over_from_a_job_that_only_saves_if_it_can_ask_that_job(desk):
+    async def script(story):
+        await outcomes(story.job(Action("save"), FOR_GOOD, ranks=2), 1)
+        refusal = await story.operator.run(lambda router: import_step(story, router, 9), desk)
+        assert ("do not answer" in refusal) == (desk == FAR_DESK)
+        assert story.steps() == ([1] if refusal else [1, 9])
+
+    on_a_bucket.tell(script)
+
+
+def test_an_import_that_was_killed_does_not_hold_up_the_next(monkeypatch):
+    async def script(story):
+        await story.commit()
+        with monkeypatch.context() as stuck:
+            stuck.setattr(Importer, "_upload", lambda *_: asyncio.Event().wait())
+            router = Router(Patient(story.cluster.bucket.client()), 120)
+            (first := story.cluster.new_process("import", NEAR_DESK)).spawn(import_step(story, router, 8))
+            await story.until(lambda: story.entry.run.launches[-1].open, 10, "the first import")
+        first.kill()
+        assert not await story.operator.run(lambda router: import_step(story, router, 9), NEAR_DESK)
+
+    on_a_bucket.tell(script)

@@ -140,7 +140,7 @@ def test_nor_does_it_without_servers_if_the_leader_has_gone_with_the_job():
     tell(script)
 
 
-@beside_a_control("snapshots", 2, 1, reason="A copy is refused only for a snapshot of a later step.")
+@pytest.mark.parametrize("snapshots", [2, 1])
 def test_a_copy_does_not_end_a_dead_job_s_snapshot_of_the_same_step(snapshots):
     async def script(story):
         cluster, history = story.cluster, story.history
@@ -158,7 +158,30 @@ def test_a_copy_does_not_end_a_dead_job_s_snapshot_of_the_same_step(snapshots):
         heal(cluster)
         await asyncio.sleep(20)
         assert await step_of(restart(cluster, history), history, 120) == 1 + snapshots
-        demand(history.restores[-1].version.launch is job.launch, "the restart has the copy, and not the snapshot")
+        assert history.restores[-1].version.launch is job.launch, "the restart has the copy, and not the snapshot"
+
+    stories.tell(script, Shape(domains=3, hosts=3), is_audited=False)
+
+
+def test_nor_does_it_end_a_save_of_which_silent_hosts_have_not_told():
+    async def script(story):
+        cluster, history = story.cluster, story.history
+        await story.begin()
+        await story.commit()
+        await copy_step_2(cluster, bucket := FakeBucket(cluster.random, "s3://simulated/other"), is_back=False)
+        job = story.job(Action("rewind", step=1), Action("save", 3), FOR_GOOD, ranks=3)
+        await asyncio.sleep(2)
+        await story.call(Remove(RUN, [2], False), Done)
+        cut_off(cluster, cluster.hosts)
+        await asyncio.sleep(2)
+        job.kill()
+        await asyncio.sleep(90)
+        with pytest.raises(RefusedError, match="may have left a later snapshot or save"):
+            await copy_step_2(cluster, bucket, is_back=True)
+        heal(cluster)
+        await asyncio.sleep(20)
+        assert await step_of(restart(cluster, history), history, 20) == 2
+        assert history.restores[-1].version.launch is job.launch
 
     stories.tell(script, Shape(domains=3, hosts=3), is_audited=False)
 

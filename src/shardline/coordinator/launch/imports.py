@@ -1,13 +1,14 @@
-"""An import's commit ends the snapshots of the run's other launches, so it must not be of an earlier step than they."""
+"""An import or a copy that becomes the latest step ends what other launches have staged, so it must be beyond that."""
 
 from collections.abc import Callable, Iterator, Mapping
 
 from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
-from shardline.format.records import Run
+from shardline.format.records import IMPORT, Run
 from shardline.limits import LOST_HOST_SECONDS, SILENT_HOLDER_SECONDS
 from shardline.protocol.operator_api import Flushed
+from shardline.runtime import clock
 
 Watched = Mapping[str, Missing]
 """By token, the launches of one run that this coordinator watches."""
@@ -26,6 +27,14 @@ def snapshots_beyond(run: Run, watched: Watched, step: int) -> Iterator[tuple[st
             yield launch.token, newest
 
 
+def may_hide_a_save(run: Run, watched: Watched, before: float) -> Iterator[str]:
+    """Yield each job's launch whose hosts have not told this coordinator what they had staged by then."""
+    for launch in (each for each in run.launches if rules.may_have_staged_work(run, each)):
+        may_commit = not (launch.token.startswith(IMPORT) or launch.is_drained or rules.why_fenced(run, launch))
+        if may_commit and (launch.token not in watched or watched[launch.token].may_hide_a_save(before)):
+            yield launch.token
+
+
 class ImportGuard:
     """It holds back nothing but an import without `--overwrite`."""
 
@@ -38,13 +47,16 @@ class ImportGuard:
             self.require_no_later_snapshot(run, rules.Intent(is_import=True), step)
         except rules.NotContinuingError as error:
             raise RefusedError(str(error)) from None
-        for token, newest in snapshots_beyond(run, self._watched(), step):
-            if newest is None:
-                reason, launch = _describe_unheard(run, token, step), rules.find_launch(run, token)
-                if waited_seconds > (LOST_HOST_SECONDS if launch and launch.is_unmirrored else SILENT_HOLDER_SECONDS):
-                    raise RefusedError(reason)
-                return Flushed(False, reason=reason)
-        return Flushed(True)
+        watched, now = self._watched(), clock.now()
+        unheard = [token for token, newest in snapshots_beyond(run, watched, step) if newest is None]
+        may_hold = any(each.token in unheard and not each.is_unmirrored for each in run.launches)
+        if not (unheard := unheard or list(may_hide_a_save(run, watched, now - waited_seconds))):
+            return Flushed(True)
+        if waited_seconds > (SILENT_HOLDER_SECONDS if may_hold else LOST_HOST_SECONDS):
+            raise RefusedError(_describe_unheard(run, unheard[0], step))
+        for missing in watched.values():
+            missing.summon_hosts(now)
+        return Flushed(False, reason=_describe_unheard(run, unheard[0], step))
 
     def awaits_hosts(self, run: Run, intent: rules.Intent, since: float, now: float) -> bool:
         """Whether hosts may yet tell a new leader of a snapshot."""
@@ -77,7 +89,7 @@ class ImportGuard:
 
 def _describe_unheard(run: Run, token: str, step: int) -> str:
     return (
-        f"The hosts of launch {token!r} do not answer, and may hold a later snapshot of run {run.name!r}, which an "
+        f"The hosts of launch {token!r} do not answer, and may have staged a later step of run {run.name!r}, which an "
         f"import of step {step} would end. Commit it with `shardline flush`, or add --overwrite if they are gone."
     )
 

@@ -21,6 +21,7 @@ from shardline.coordinator.records.interface import CALLER_SECONDS, copy_of
 from shardline.errors import AuthenticationError, InvalidInputError, ShardlineError, StorageError, UnavailableError
 from shardline.format.records import Launch, Run
 from shardline.format.run_log import Entry
+from shardline.hosting.visiting import refusal_by_older_job
 from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.agent_api import STORAGE_FAILS
 from shardline.runtime import clock
@@ -233,6 +234,11 @@ class LogRecords:
 
 class _Visitor(LogRecords):
     """Another run's records, for one request. Nobody takes its place, so its caller gets the storage's own error."""
+
+    async def _append(self, before: Entry, draft: Entry) -> bool:
+        if refusal := await refusal_by_older_job(before, passes_silence=False):
+            raise refusal
+        return await super()._append(before, draft)
 
     def _require_going_on(self) -> None:
         if self.ended.is_set():
