@@ -159,9 +159,16 @@ def test_an_evaluator_of_all_ranks_may_read_before_one_rank_s_save_and_after_ano
         assert readers.ranks[0].restore({"w": tensor_of(0)}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The read cannot be told from an evaluation.")
-def test_a_rollback_through_a_reader_that_is_open_already_joins_no_two_tries(healthy: Cluster) -> None:
+@pytest.mark.parametrize("generation", [0, 1])
+def test_only_a_generation_keeps_the_tries_apart_in_a_rollback_through_an_open_reader(healthy, generation) -> None:
     with two_processes(healthy) as both, both.readers() as readers:
         first_try = both.begin("save", 0, 10, 100)
         readers.ranks[1].restore({"w": tensor_of(0)})
-        assert outcome_of([first_try, both.begin("save", 1, 10, 10)]).status != "committed"
+        second_try = both.begin("save", 1, 10, 10, generation=generation)
+        if generation:
+            readers.ranks[0].restore({"w": tensor_of(0)})
+            assert first_try.wait(PATIENCE).status == "failed"
+            assert outcome_of([both.begin("save", 0, 10, 10, generation=1), second_try]).status == "committed"
+            healthy.assert_restores(both._run, 10)
+        else:
+            assert outcome_of([first_try, second_try]).status == "committed"

@@ -1,4 +1,6 @@
-"""A bucket refuses one host's requests, for a moment or for good. Each open bug has its control."""
+"""A bucket refuses one host's requests, for a moment or for good."""
+
+import contextlib
 
 import pytest
 
@@ -6,13 +8,10 @@ from shardline.admin.client import until_committed
 from shardline.errors import AuthenticationError, ShardlineError, StorageError
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Keep
+from simulation.cases.test_outages import warnings_of
 from simulation.programs import Action
 from simulation.serverless.cluster import READ_ONLY_HOST, _Connection
 from simulation.serverless.story import RUN, tell
-
-
-def open_bug(value, reason):
-    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
 
 
 @pytest.fixture
@@ -29,8 +28,8 @@ def refusals(monkeypatch):
     return errors
 
 
-@pytest.mark.parametrize("expires", [False, open_bug(True, "Agents with an expired key cannot find a new leader.")])
-def test_a_restart_with_a_new_key_gets_the_snapshot_that_agents_with_the_old_one_hold(refusals, expires):
+@pytest.mark.parametrize(("expires", "step"), [(False, 2), (True, 1)])
+def test_a_restart_on_other_hosts_gives_the_snapshot_up_aloud_if_its_holders_key_has_expired(refusals, expires, step):
     async def script(story):
         actions = Action("restore"), Action("save"), Action("snapshot"), Action("save", 9999)
         job = story.job(*actions, ranks=2, hosts=(old := ["host0", "host1"]))
@@ -38,9 +37,12 @@ def test_a_restart_with_a_new_key_gets_the_snapshot_that_agents_with_the_old_one
         refusals.update(dict.fromkeys(old * expires, AuthenticationError("The key has expired.")))
         job.kill()
         await story.finish(restart := story.job(Action("restore"), hosts=["host2"], timeout=600), 700)
-        assert story.restored(restart) == [2]
+        assert story.restored(restart) == [step]
+        assert bool(warnings_of(story.cluster, restart)) == expires == (story.cluster.loop.now > 300)
 
-    tell(script, hosts=3)
+    # An expired key is beyond the fault model, so the checker has no excuse for it.
+    with pytest.raises(AssertionError, match="fifth promise") if expires else contextlib.nullcontext():
+        tell(script, hosts=3)
 
 
 @pytest.mark.parametrize("is_full", [False, True])

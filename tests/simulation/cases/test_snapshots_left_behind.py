@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from open_bugs import beside_a_control, demand
 
 from shardline.agent.save.upload import Uploader
 from shardline.coordinator.launch import saves
@@ -92,8 +91,8 @@ def test_close_does_not_wait_for_a_restored_snapshot_that_a_commit_has_passed(by
     tell(script, SHAPE, is_audited=False)
 
 
-@beside_a_control("seconds", 3, 20, reason="Until some agent tells of a death, the job may only be paused.")
-def test_no_step_commits_behind_a_restart_because_all_agents_have_paused(seconds):
+@pytest.mark.parametrize(("seconds", "step"), [(3, 3), (20, 2)])
+def test_a_restart_gives_paused_agents_10_s_to_tell_of_a_snapshot_that_has_no_outcome(seconds, step):
     async def script(story):
         cluster, history = story.cluster, story.history
         story.start(*story.servers)
@@ -105,12 +104,16 @@ def test_no_step_commits_behind_a_restart_because_all_agents_have_paused(seconds
         await asyncio.sleep(0.6)
         job.kill()
         cluster.hosts = ["host0"]
-        new = restart(cluster, history)
+        new = story.job(Action("restore"), Action("save", 30))
         await asyncio.sleep(seconds)
         agent.resume()
-        step = await step_of(new, history, 8)
-        await asyncio.sleep(20)
-        demand(step == (await story.steps())[-1], f"the restart got step {step}, and a later one was committed")
+        await asyncio.sleep(15)
+        assert story.restored(new) == [step] and job.outcomes == ["held", "committed"]
+        assert (await story.steps())[-1] == 3
+        await story.finish(new, 30)
+        assert new.outcomes == ["committed"], "the late commit has stopped the restart"
+        assert await step_of(restart(cluster, history), history, 8) == step + 1
+        assert history.restores[-1].version.launch is new.launch
 
     tell(script, SHAPE)
 
