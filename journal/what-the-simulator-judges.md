@@ -45,6 +45,7 @@ Half of these seeds' restores of the latest step ask for `"held"`. One of them i
 | fifth promise | A job had failed, and the next restore returned something older than its newest held snapshot. With no host lost, the same goes for one that was only staged. With `"held"` it goes for a live job too, and it goes on behind a fence until a newer launch has a snapshot as good, or a commit. |
 | held too soon | A rank heard "held" before every part had been whole in two racks, or on two hosts where the racks do not allow that. |
 | wrong bytes in a mirror | A partner counted a mirror as whole, though the network had damaged one of its pieces. |
+| one outcome | Two ranks heard different outcomes of one snapshot, other than "skipped" and "failed". |
 | held is not saved | A snapshot's outcome was "committed", or a save's was "held" or "staged". |
 | final outcome | A snapshot was committed, though a rank left it out or heard that it had failed or been skipped. |
 | order of commits, fence, rollback | A snapshot was committed after a later call of its launch, after a newer launch's first snapshot though it was taken behind the fence or that launch had committed, or after its own launch had rewound. |

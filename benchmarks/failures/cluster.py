@@ -121,7 +121,7 @@ class Cluster:
 
     def _command(self, name: str) -> list[str]:
         if name not in self.servers:
-            return ["agent", "--stay", "--host", name]
+            return ["agent", "--stay", "--memory-dir", "off", "--host", name]
         address, etcd = self.network.addresses[name], f"http://{self.network.addresses[ETCD]}"
         if name == ETCD:
             words = f"etcd-member --name {name} --member {name},{etcd}:2379,{etcd}:2380"

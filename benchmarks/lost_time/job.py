@@ -87,7 +87,9 @@ class Job:
 
     def _add_host(self, rack: str) -> str:
         self._racks[host := f"host{next(self._numbers)}"] = rack
-        self._agents[host] = self._start(rack, "shardline", "agent", "--stay", "--store", self._store, "--host", host)
+        self._agents[host] = self._start(
+            rack, "shardline", "agent", "--stay", "--memory-dir", "off", "--store", self._store, "--host", host
+        )
         return host
 
     def _launch(self, name: str, hosts: list[str], axis: int) -> None:

@@ -1,5 +1,7 @@
 # A minute that never ended in a storm
 
+[The record no longer counts the silence](../held-only-when-known.md), which was the third fix below.
+
 The history checker found it, in a folder.
 
 **How it showed.** A run planned for 167 faults was stopped after 503. It had broken no promise, but had only 142 held snapshots, where its floor is a third of the faults. For its last five minutes no job with snapshots had resumed. The restarts waited for one dead launch, whose three agents had been killed and had no memory folder. Meanwhile the run had twelve leaders, and none lasted a minute.

@@ -105,6 +105,8 @@ class _Rank:
     last_version: Version | None = None
     unheard: list[tuple[Save, SaveCall]] = field(default_factory=list)
     calls: list[SaveCall] = field(default_factory=list)
+    in_doubt: list[SaveCall] = field(default_factory=list)
+    """The calls whose `wait` raises. They never get an outcome."""
 
 
 class Job:
@@ -263,7 +265,10 @@ class Job:
         save, call = Save(step), SaveCall(rank.number, self._cluster.loop.now, is_snapshot=action.verb == "snapshot")
         version.calls.append(call)
         rank.calls.append(call)
-        rank.last_call, in_flight = call, [each for _, each in rank.unheard]
+        rank.last_call = call
+        in_flight = [each for _, each in rank.unheard] + [
+            each for each in rank.in_doubt if each.attempt in worker.unreleased
+        ]
         is_one_in_flight = not call.is_snapshot and any(not each.is_snapshot for each in in_flight)
         rank.unheard.append((save, call))
         self._cluster.note(f"{'snapshots' if call.is_snapshot else 'saves'} {version}")
@@ -283,6 +288,12 @@ class Job:
         return await worker.wait(None if action.waits else 0)
 
     def _hear_outcomes(self, rank: _Rank) -> None:
+        for save, call in [each for each in rank.unheard if each[0]._is_in_doubt]:
+            rank.unheard.remove((save, call))
+            rank.in_doubt.append(call)
+            self.outcomes.append("unknown")
+            self._cluster.note(f"hears that the outcome of step {save.step} cannot be known")
+            self.on_outcome.fire()
         for save, call in [each for each in rank.unheard if each[0]._outcome]:
             assert save._outcome is not None  # looking at `status` would handle a failure on the program's behalf
             rank.unheard.remove((save, call))

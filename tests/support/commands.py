@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+import tempfile
 from collections.abc import Iterator
 from typing import Any
 
@@ -18,7 +19,12 @@ def argv(cluster: Cluster, *words: object) -> list[str]:
 @contextlib.contextmanager
 def serving(cluster: Cluster, *words: object, **options: Any) -> Iterator[subprocess.Popen[bytes]]:
     """One more server, which is killed at the end. The options are Popen's."""
-    with subprocess.Popen(argv(cluster, *words), **options) as server:
+    with (
+        tempfile.TemporaryDirectory(dir="/dev/shm") as memory,  # a killed agent leaves its snapshots there
+        subprocess.Popen(
+            argv(cluster, *words), **{"env": {"SHARDLINE_MEMORY_DIR": memory, **os.environ}} | options
+        ) as server,
+    ):
         try:
             yield server
         finally:

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import socket
 import subprocess
 import sys
@@ -102,6 +103,28 @@ def test_a_held_snapshot_survives_the_kill_of_all_workers_agents_and_the_leader_
         agent.terminate()
         agent.wait(PATIENCE)
     assert list((memory / "0").iterdir()) == [strangers.parent] and strangers.exists()
+
+
+@pytest.mark.parametrize(("settings", "step"), [({}, 6), ({"SHARDLINE_MEMORY_DIR": "off"}, None)])
+def test_a_service_agent_has_a_memory_folder_unless_that_is_turned_off(cluster, memory, settings, step) -> None:
+    @contextlib.contextmanager
+    def services() -> Iterator[None]:
+        with contextlib.ExitStack() as stack:
+            for host in "gpu-0", "gpu-1":
+                agent = stack.enter_context(serving(cluster, "agent", "--stay", "--host", cluster.host(host), env=env))
+                eventually(lambda host=host, agent=agent: agent_pid(cluster.store, host) == agent.pid)
+            yield
+
+    env = os.environ | settings
+    try:
+        with services(), job_that_holds_step_6(cluster):
+            cluster.local.kill("coordinator-0")
+        cluster.local.start("coordinator-0")
+        with services(), cluster.launch("dead", 2, hosts=2, site="gpu") as restart:
+            assert restart.restore_tensor(tensor_of(6, SHAPE))[0] == step
+    finally:
+        for host in "gpu-0", "gpu-1":
+            shutil.rmtree(Path("/dev/shm", folder_name(cluster.store, host, cluster.token)), ignore_errors=True)
 
 
 def test_an_agent_that_has_yet_to_find_the_leader_answers_for_a_dead_job_at_its_former_address(

@@ -1,15 +1,15 @@
-"""The minute for silent holders goes on under the next leader, and nobody waits it for agents known to be dead."""
+"""Each leader gives silent holders a minute of its own, and nobody waits it for agents known to be dead."""
 
 import asyncio
 import re
 
 import pytest
-from open_bugs import beside_a_control, demand
 
 from shardline.coordinator.records.store import Records
 from simulation.cases.test_epilog import kill_all
 from simulation.cases.test_given_up_too_soon import hold_beside_a_spare, lose_both_holders
 from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, restart, set_full, step_of, warnings_of
+from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, start
 from simulation.cluster import Shape
 from simulation.network import Listener
@@ -17,15 +17,15 @@ from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 
 
-def test_the_terms_of_several_leaders_add_up_to_a_whole_minute():
+def test_the_minute_begins_anew_under_each_leader():
     async def script(cluster, history):
         await lose_both_holders(cluster, history)
         new = restart(cluster, history)
         for _ in range(3):
             change_leader(cluster)
-            await asyncio.sleep(20)
+            await asyncio.sleep(50)
         assert not new.is_over
-        assert await step_of(new, history, 25) == 1 and warnings_of(cluster, new)
+        assert await step_of(new, history, 20) == 1 and warnings_of(cluster, new)
 
     play(script, Shape(domains=3, hosts=3))
 
@@ -55,7 +55,7 @@ async def wait_in_vain(cluster, history, read_only=False):
     waiter.kill()
 
 
-@beside_a_control("read_only", True, False, reason="In an outage, the record's count of silence cannot be cleared.")
+@pytest.mark.parametrize("read_only", [True, False])
 def test_holders_that_have_called_in_an_outage_get_a_new_minute(read_only):
     async def script(cluster, history):
         job, holders = await hold_beside_a_spare(cluster, history)
@@ -75,17 +75,14 @@ def test_holders_that_have_called_in_an_outage_get_a_new_minute(read_only):
             cluster.start(name)
         new = restart(cluster, history)
         await asyncio.sleep(35)
-        gave_up.append(new.is_over)
-        new.kill()
+        assert not new.is_over, "the restart has not waited its minute"
+        heal(cluster)
+        assert await step_of(new, history, 20) == 2
 
-    gave_up = []
-    try:
-        play(script, Shape(domains=3, hosts=3))
-    finally:  # The checker objects to that restart too.
-        demand(not any(gave_up), "the restart has not waited its minute")
+    play(script, Shape(domains=3, hosts=3))
 
 
-def test_no_snapshot_is_held_while_the_record_has_an_earlier_silence_of_its_hosts():
+def test_hosts_that_return_in_an_outage_after_a_restart_has_waited_for_them_hold_snapshots():
     async def script(cluster, history):
         spare = cluster.hosts.pop()
         job = start(cluster, history, [Action("save"), Action("snapshot"), Action("snapshot", 100), FOR_GOOD])
@@ -103,10 +100,7 @@ def test_no_snapshot_is_held_while_the_record_has_an_earlier_silence_of_its_host
         tasks = len(asyncio.all_tasks())
         await asyncio.sleep(20)
         assert len(asyncio.all_tasks()) < tasks + 50, "the leader piles up tasks that await the same write"
-        assert len(job.outcomes) == 2 * len(holders), "the next leader would give this snapshot only 10 s"
-        for name in cluster.nodes:
-            cluster.start(name)
-        assert (await outcomes(job, 3))[-1] == "held"
+        assert job.outcomes[2 * len(holders) :] == ["held"] * len(holders)
 
     play(script, Shape(domains=3, hosts=3))
 
@@ -171,8 +165,8 @@ def test_an_agent_that_returns_to_its_port_with_a_memory_folder_is_not_taken_for
     play(script, Shape(domains=3, hosts=2))
 
 
-@beside_a_control("seconds", 100, 25, reason="Leaders record the silence only while they hear no host of the launch.")
-def test_the_terms_add_up_too_if_another_host_of_the_job_still_calls(seconds):
+@pytest.mark.parametrize("seconds", [100, 25])
+def test_one_leader_s_minute_is_enough_if_another_host_of_the_job_still_calls(seconds):
     async def script(cluster, history):
         program = Program([Action("save"), Action("snapshot"), FOR_GOOD], 3, uses_all_hosts=True)
         job = Job(cluster, history, MODEL, program)
@@ -185,7 +179,7 @@ def test_the_terms_add_up_too_if_another_host_of_the_job_still_calls(seconds):
             change_leader(cluster)
             if await new.changed.until(lambda: new.is_over, seconds):
                 break
-        demand(new.is_over, "the restart still waits after 200 s")
-        assert not new.errors
+        assert new.is_over == (seconds > 60)
+        assert await step_of(new, history, 45) == 1 and warnings_of(cluster, new)
 
     play(script, Shape(domains=3, hosts=3))

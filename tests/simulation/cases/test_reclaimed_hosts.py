@@ -3,12 +3,11 @@
 import asyncio
 
 import pytest
-from open_bugs import beside_a_control, demand
 
 from simulation.cases.test_outages import change_leader, restart, step_of, warnings_of
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes, start
 from simulation.cluster import Shape
-from simulation.outages import begin_outage
+from simulation.outages import begin_outage, end_outage
 from simulation.programs import Action
 from simulation.scenario import play
 
@@ -52,19 +51,24 @@ def test_it_does_wait_if_the_job_has_gone_on_with_new_agents(has_new_leader):
     play(script, SHAPE)
 
 
-@beside_a_control("is_at_once", False, True, reason="Only a write takes back the record that nothing is left.")
-def test_a_job_that_has_gone_on_with_new_agents_holds_snapshots_in_an_outage(is_at_once):
+@pytest.mark.parametrize("outage", ["all nodes off", "etcd down"])
+@pytest.mark.parametrize(("is_at_once", "status"), [(False, "held"), (True, "staged")])
+def test_a_job_that_has_gone_on_with_new_agents_takes_snapshots_in_an_outage(is_at_once, status, outage):
+    """Only a write takes back the record that nothing is left, and until then a later leader would not wait for it."""
+
     async def script(cluster, history):
-        actions = [Action("save"), Action("snapshot"), Action("snapshot", 20), FOR_GOOD]
-        await outcomes(job := start(cluster, history, actions), 2)
+        snapshots = [Action("snapshot", 20), *[Action("snapshot")] * 4, Action("snapshot", 60)]
+        await outcomes(job := start(cluster, history, [Action("save"), Action("snapshot"), *snapshots, FOR_GOOD]), 2)
         stopped = asyncio.Event()
         for host in cluster.hosts:
             cluster.stop_agent(host).on_death.append(stopped.set)
         await stopped.wait()
         await asyncio.sleep(0 if is_at_once else 10)
-        begin_outage(cluster, "all nodes off")
+        begin_outage(cluster, outage)
         await asyncio.sleep(40)
         assert history.commits[-1].attempt.step == 2
-        demand(job.outcomes.count("held") == 2 * job.outcomes.count("committed"), f"the outcomes are {job.outcomes}")
+        assert job.outcomes[4:] == [status] * 10
+        end_outage(cluster)
+        assert (await outcomes(job, 8))[-1] == "held"
 
     play(script, SHAPE)

@@ -3,13 +3,18 @@
 import asyncio
 
 import pytest
-from open_bugs import beside_a_control, demand, open_bug
+from open_bugs import beside_a_control, demand
 
+from shardline.protocol import operator_api
+from shardline.protocol.messages import Done
+from shardline.rpc.client import Client, LeaderClient
 from simulation.cases.test_from_memory import start
 from simulation.cases.test_half_told import SHAPE, keep_the_outcome_from
 from simulation.cases.test_outages import change_leader, cut_off
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
+from simulation.cluster import TOKEN, Shape
+from simulation.history import Rewind
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 
@@ -21,10 +26,7 @@ async def tell_only_host0(cluster, history, snapshot):
     return job
 
 
-GIVEN_UP = open_bug("After a minute, a new leader decides anew what only a silent host was told.")
-
-
-@pytest.mark.parametrize("silent_seconds", [3, 30, 55, pytest.param(90, marks=GIVEN_UP)])
+@pytest.mark.parametrize("silent_seconds", [3, 30, 55, 90, 500])
 def test_all_ranks_hear_one_outcome_of_a_snapshot_across_a_change_of_leader(silent_seconds):
     async def script(cluster, history):
         job = await tell_only_host0(cluster, history, Action("snapshot", 3))
@@ -33,19 +35,60 @@ def test_all_ranks_hear_one_outcome_of_a_snapshot_across_a_change_of_leader(sile
         await asyncio.sleep(silent_seconds)
         heal(cluster)
         await outcomes(job, 2)
-        demand(job.outcomes[2:] == ["held", "held"], f"the ranks heard {job.outcomes[2:]}")
+        assert job.outcomes[2:] == ["held", "held"]
 
     play(script, SHAPE)
 
 
-def test_a_rank_does_not_wait_until_its_deadline_for_a_lost_host_that_has_heard_held():
+@pytest.mark.parametrize(
+    ("ending", "seconds"), [("the deadline", 610), ("a stop", 25), ("a rewind", 5), ("a death", 15)]
+)
+def test_a_rank_is_told_no_guess_if_only_a_silent_host_has_heard_held(ending, seconds):
+    async def script(cluster, history):
+        actions = [Action("save"), Action("snapshot", 3), FOR_GOOD]
+        await outcomes(job := start(cluster, history, cluster.hosts, actions), 1)
+        for host in "host1", "host2":
+            keep_the_outcome_from(cluster, host, 2)
+        assert await job.on_outcome.until(lambda: job.outcomes[3:] == ["held"], 10)
+        cut_off(cluster, ["host0"])
+        change_leader(cluster)
+        await asyncio.sleep(5)
+        if ending == "a stop":
+            cluster.stop_agent("host1")
+        elif ending == "a death":
+            cluster.kill(f"{job.launch}/2")
+        elif ending == "a rewind":
+            await rewind(cluster, history)
+        assert await job.on_outcome.until(lambda: job.outcomes[4:], seconds)
+        heal(cluster)
+        await asyncio.sleep(20)
+        assert set(job.outcomes[4:]) == {"unknown"}
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_nor_is_a_host_that_was_cut_off_during_a_rewind(changes_leader):
     async def script(cluster, history):
         job = await tell_only_host0(cluster, history, Action("snapshot", 3))
-        cluster.power_off("host0")
-        change_leader(cluster)
-        assert await job.on_outcome.until(lambda: len(job.outcomes) == 4, 90)
+        cut_off(cluster, ["host1"])
+        await rewind(cluster, history)
+        if changes_leader:
+            change_leader(cluster)
+        else:  # the leader drops the launch once its other host has gone
+            cluster.kill(f"{job.launch}/0")
+        await asyncio.sleep(100)
+        heal(cluster)
+        await outcomes(job, 2)
+        assert job.outcomes[2:] == ["held", "unknown"]
 
     play(script, SHAPE)
+
+
+async def rewind(cluster, history):
+    history.rewinds.append(Rewind(MODEL.run, 1, None, cluster.loop.now))
+    leader = LeaderClient(Client(TOKEN), cluster.store, patience=30)
+    await cluster.new_process("rewind", "desk").spawn(leader.call(operator_api.Rewind(MODEL.run, 1, False), Done))
 
 
 def test_snapshots_that_a_slower_rank_has_left_out_do_not_get_all_later_ones_skipped():
@@ -61,14 +104,15 @@ def test_snapshots_that_a_slower_rank_has_left_out_do_not_get_all_later_ones_ski
     play(script, SHAPE)
 
 
-@pytest.mark.parametrize("is_lost", [False, True])
-def test_a_rank_soon_hears_of_a_failure_that_only_a_lost_host_was_told(is_lost):
+@pytest.mark.parametrize(("is_lost", "seconds"), [(False, 20), (True, 620)])
+def test_a_failure_that_only_one_host_was_told_reaches_the_other_or_stays_unknown(is_lost, seconds):
     async def script(cluster, history):
         job = await tell_only_host0(cluster, history, Action("snapshot", 3, spoilt_by=0))
         if is_lost:
             cluster.power_off("host0")
         change_leader(cluster)
-        assert await job.on_outcome.until(lambda: len(job.outcomes) == 4, 300), "rank 1 has waited for five minutes"
+        assert await job.on_outcome.until(lambda: len(job.outcomes) == 4, seconds)
+        assert job.outcomes[3] == ("unknown" if is_lost else job.outcomes[2])
 
     play(script, SHAPE)
 

@@ -4,16 +4,16 @@ import asyncio
 import contextlib
 
 import pytest
-from open_bugs import beside_a_control, demand
 
 from shardline.admin.access import Storage, open_access
 from shardline.admin.transfer.copying import copy
-from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.launch.uploads import Uploads
 from shardline.errors import RefusedError
 from shardline.objects.patient import Patient
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Keep, Remove
 from simulation import stories
+from simulation.cases.test_late_commits import delay_uploads
 from simulation.cases.test_outages import change_leader, cut_off, restart, step_of
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
@@ -66,15 +66,46 @@ def test_such_a_keep_costs_no_snapshot_of_a_job_that_has_gone_back_from_its_own_
             await story.operator.run(lambda router: router.call(Keep(RUN, 3, True), Done), desk)
         job.kill()
         await asyncio.sleep(20)
-        demand(story.history.commits[-1].attempt.is_snapshot, "the held snapshot has not been committed")
+        assert story.history.commits[-1].attempt.is_snapshot, "the held snapshot has not been committed"
 
     tell(script)
 
 
-@beside_a_control("desk", NEAR_DESK, FAR_DESK, reason="A snapshot does not wait for the record of its rollback.")
-def test_nor_does_it_before_the_leader_has_recorded_that(desk, monkeypatch):
-    monkeypatch.setattr(Saves, "_record_going_back", lambda _: asyncio.sleep(0))
-    test_such_a_keep_costs_no_snapshot_of_a_job_that_has_gone_back_from_its_own_memory(desk)
+def test_a_snapshot_is_not_held_before_the_leader_has_recorded_such_a_rollback(monkeypatch):
+    async def record_late(uploads):
+        if any(each.awaits_admission for each in uploads._ledger.live.values()):
+            await asyncio.sleep(10)
+        await admit_snapshots(uploads)
+
+    async def script(story):
+        job = story.job(*[Action("save")] * 3, Action("snapshot"), Action("snapshot", 5), FOR_GOOD, keep_last=5)
+        assert (await outcomes(job, 4))[-1] == "held"
+        for rank in job._ranks:
+            rank.step = 1
+        await asyncio.sleep(7)
+        await story.operator.run(lambda router: router.call(Keep(RUN, 2, True), Done), FAR_DESK)
+        assert "An operator has kept step 2" in (await outcomes(job, 5))[-1]
+        job.kill()
+        await asyncio.sleep(20)
+        assert story.steps() == [1, 2, 3, 4]
+
+    admit_snapshots = Uploads.admit_snapshots
+    monkeypatch.setattr(Uploads, "admit_snapshots", record_late)
+    tell(script)
+
+
+def test_nor_can_it_be_barred_by_a_keep_of_the_step_whose_commit_the_job_has_gone_back_from(monkeypatch):
+    async def script(story):
+        delay_uploads(monkeypatch, {2: 5})
+        again = Action("restore"), Action("snapshot"), FOR_GOOD
+        job = story.job(Action("save"), Action("snapshot", 12), *again, commit_every=10)
+        assert await outcomes(job, 3) == ["committed", "held", "held"]
+        await story.until(lambda: story.steps() == [1, 2], 10, "the commit")
+        assert story.entry.run.launches[-1].went_back_to == 1, "a keep could come before the next record"
+        with pytest.raises(RefusedError, match="may be making it again"):
+            await story.operator.run(lambda router: router.call(Keep(RUN, 2, True), Done), FAR_DESK)
+
+    tell(script)
 
 
 async def copy_step_2(cluster, bucket, is_back):

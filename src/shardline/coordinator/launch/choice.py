@@ -140,7 +140,7 @@ class Choice:
             return now - self._began >= LOST_HOST_SECONDS
         timekeeper, streak = saves.timekeeper, self._streaks[saves.ledger.record.token]
         own, is_restart = self._own.membership, not self._own.ledger.record.read_only
-        timekeeper.note_wait(streak, own.hears_a_host(now) and timekeeper.is_readable(), now, is_restart)
+        timekeeper.note_wait(streak, own.hears_a_host(now) and timekeeper.is_readable(), now)
         if not snapshot.lost_ranks(now, FALLBACK_SECONDS):  # its holders call, but may only just have returned
             return now - self._missed_at.get(snapshot, self._began) >= LOST_HOST_SECONDS
         self._missed_at[snapshot] = now

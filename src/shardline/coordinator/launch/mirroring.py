@@ -173,7 +173,7 @@ class Mirroring:
             return "staged" if barrier.seconds_awaited(now) > LOST_HOST_SECONDS else None
         if barrier.is_sealed(self._has_mirrors(snapshot)):
             is_safe = self._has_mirrors(snapshot) or not any(part.lacks_files for part in barrier.parts.values())
-            return "held" if membership.wants_mirror and is_safe else "staged"
+            return "held" if membership.wants_mirror and is_safe and snapshot.is_admitted else "staged"
         if not self._has_mirrors(snapshot):
             is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
         elif is_stuck := snapshot.attempt == self._followed:

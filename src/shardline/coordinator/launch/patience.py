@@ -77,11 +77,10 @@ class Silence:
         self.seconds = 0.0
         self.has_ended_a_wait = False
 
-    def add(self, streak: Streak, now: float) -> float:
-        """Count and return the time for which that wait has just been served, unless another wait has counted it."""
+    def add(self, streak: Streak, now: float) -> None:
+        """Count the time for which that wait has just been served, unless another wait has counted it."""
         if seconds := min(streak.last_step, now - self._counted_until):
             self.seconds, self._counted_until = self.seconds + seconds, now
-        return seconds
 
 
 class Witnesses:

@@ -31,19 +31,19 @@ def note_memory_folder(run: Run, token: str) -> None:
         launch.dies_with_agents = False
 
 
-def set_drained(run: Run, token: str, is_drained: bool) -> None:
+def set_drained(run: Run, token: str) -> None:
     if launch := rules.find_launch(run, token):
-        launch.is_drained = is_drained
+        launch.is_drained = True
+
+
+def note_going_on(run: Run, token: str) -> None:
+    if launch := rules.find_launch(run, token):
+        launch.is_drained, launch.has_ended, launch.unsaved = False, False, None
 
 
 def set_unsaved(run: Run, token: str, unsaved: Unsaved | None) -> None:
     if launch := rules.find_launch(run, token):
         launch.unsaved = unsaved
-
-
-def set_silence(run: Run, token: str, seconds: int) -> None:
-    if launch := rules.find_launch(run, token):
-        launch.silent_seconds = seconds
 
 
 @lru_cache(maxsize=64)

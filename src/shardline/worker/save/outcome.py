@@ -61,6 +61,7 @@ class Save:
         self._copy_is_over = Latch()
         self._outcome: Outcome | None = None
         self._is_over = Latch()
+        self._is_in_doubt = False
         self._has_raised = False
         """Whether the call that made this save has told the program of its failure, by an exception."""
         self._pid = os.getpid()
@@ -74,7 +75,8 @@ class Save:
         """Return the outcome. Raise `TimeoutError` if it is not known in time; the save may then still commit."""
         self._until_over(timeout)
         if self._outcome is None:
-            raise TimeoutError(f"The outcome of step {self.step} is not known yet.")
+            why = "cannot be known, since only a host that does not answer may have heard it"
+            raise TimeoutError(f"The outcome of step {self.step} {why if self._is_in_doubt else 'is not known yet'}.")
         return self._outcome
 
     @property
@@ -100,7 +102,9 @@ class Save:
 
     def _settle(self, outcome: SaveOutcome | None) -> None:
         """None means that this worker has closed, and will never know."""
-        if outcome:
+        if outcome and outcome.is_in_doubt:
+            self._is_in_doubt = True
+        elif outcome:
             self._outcome = Outcome(outcome.status, outcome.reason, outcome.warnings, step=self.step)
         self._is_over.set()
 
