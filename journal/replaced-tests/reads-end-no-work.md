@@ -9,5 +9,5 @@
 | The history checker's "rollback" | It passes a commit if `commit_every` can have been due by the restore's answer or the snapshot's outcome, or the job had taken no snapshot for 30 s. | No, for the same reason. It is unchanged for launches whose `commit_every` never comes due. Two new stories hold the line on either side. |
 | `test_a_restore_ends_the_commit_that_a_timer_has_begun` | It asserted the bug. Now a rewind must end that commit and a restore must not, with the same times. Both must leave the restored step, under `keep_last=1`. | No. |
 | `test_a_second_rollback_gets_its_step_though_a_commit_is_overdue` | All four restores must get step 1, which it did not check before. The overdue commit must follow, as a rescue. | No. |
-| `test_a_rescue_that_a_reader_has_asked_for_commits_a_later_snapshot_too` | It relied on the restore to end an upload that hung. That upload now fails instead, and no timer is due, so the rescue is still the only cause of the commit. Its assertion is the same. | No. |
+| `test_a_rescue_that_a_reader_has_asked_for_commits_a_later_snapshot_too`, and `test_a_rescue_stays_asked_for_however_many_snapshots_follow` | Each relied on the restore to end an upload that hung. That upload now fails instead, and no timer is due, so the rescue is still the only cause of the commit. The assertions are the same. | No. |
 | `test_an_earlier_release_s_job_is_not_stopped_by_this_one` | Its expected failures pass. It demands the `VersionError` that it only allowed, and has a branch and a reader too. | No. |

@@ -6,7 +6,7 @@ from open_bugs import beside_a_control, demand
 
 from shardline.coordinator.launch.membership import Membership
 from simulation.cases.test_from_memory import HELD, start
-from simulation.cases.test_late_commits import delay_uploads
+from simulation.cases.test_late_commits import delay_uploads, fail_step_2_late
 from simulation.cases.test_outages import step_of
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
 from simulation.cluster import Shape
@@ -22,9 +22,9 @@ SNAPSHOT = Action("snapshot", 1)
 
 def test_a_rescue_stays_asked_for_however_many_snapshots_follow(monkeypatch):
     async def script(cluster, history):
-        delay_uploads(monkeypatch, {2: 100})
+        fail_step_2_late(monkeypatch, 6)
         actions = [Action("save"), SNAPSHOT, Action("snapshot", 10), SNAPSHOT, SNAPSHOT, Action("restore"), FOR_GOOD]
-        await outcomes(start(cluster, history, OLD, actions, commit_every=2), 2)
+        await outcomes(start(cluster, history, OLD, actions), 2)
         await asyncio.sleep(2)
         with monkeypatch.context() as patch:  # as it seems to a new leader
             patch.setattr(Membership, "are_workers_failing", lambda *_: True)

@@ -27,15 +27,22 @@ def delay_uploads(monkeypatch, seconds_by_step):
     monkeypatch.setattr(Uploader, "upload", upload_late)
 
 
-def test_a_rescue_that_a_reader_has_asked_for_commits_a_later_snapshot_too(monkeypatch):
-    async def fail_step_2_late(self, grant, part):
+def fail_step_2_late(monkeypatch, seconds):
+    """Its hosts take that long to fail, and so do their partners."""
+
+    async def fail_late(self, grant, part):
         if grant.attempt.step == 2:
-            await asyncio.sleep(5)
+            await asyncio.sleep(seconds)
             raise StorageError("The upload has failed.")
         return await upload(self, grant, part)
 
+    upload = Uploader.upload
+    monkeypatch.setattr(Uploader, "upload", fail_late)
+
+
+def test_a_rescue_that_a_reader_has_asked_for_commits_a_later_snapshot_too(monkeypatch):
     async def script(cluster, history):
-        monkeypatch.setattr(Uploader, "upload", fail_step_2_late)
+        fail_step_2_late(monkeypatch, 5)
         actions = [Action("save"), Action("snapshot"), Action("snapshot", 10), Action("restore"), FOR_GOOD]
         await outcomes(start(cluster, history, ["host0", "host1"], actions), 2)
         await asyncio.sleep(2)
@@ -45,7 +52,6 @@ def test_a_rescue_that_a_reader_has_asked_for_commits_a_later_snapshot_too(monke
         await asyncio.sleep(15)
         assert [(each.attempt.step, each.is_rescue) for each in history.commits] == [(1, False), (3, True)]
 
-    upload = Uploader.upload
     play(script, SHAPE)
 
 

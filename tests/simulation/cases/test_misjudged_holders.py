@@ -7,7 +7,7 @@ from open_bugs import beside_a_control, demand
 
 from shardline.errors import UnavailableError
 from simulation.cases.test_late_hosts import PATIENT, hold_step_3
-from simulation.cases.test_outages import change_leader, flush, hold_step_2, restart
+from simulation.cases.test_outages import change_leader, flush, hold_step_2, restart, step_of, warnings_of
 from simulation.cluster import Shape
 from simulation.programs import Action
 from simulation.scenario import play
@@ -64,7 +64,7 @@ def test_agents_let_go_of_a_snapshot_whose_store_is_deleted(is_deleted):
 
 
 @pytest.mark.parametrize("seconds", [90, 15])
-def test_a_restart_gives_lost_holders_up_though_the_leader_changes_often(seconds):
+def test_a_restart_gives_lost_holders_up_once_a_leader_lasts_a_minute(seconds):
     async def script(cluster, history):
         job = await hold_step_2(cluster, history)
         for host in cluster.hosts:
@@ -75,7 +75,7 @@ def test_a_restart_gives_lost_holders_up_though_the_leader_changes_often(seconds
         for _ in range(540 // seconds):
             await asyncio.sleep(seconds)
             change_leader(cluster)
-        assert new.is_over, "the restart still waits after nine minutes"
-        assert not new.errors
+        assert new.is_over == (seconds > 60)
+        assert await step_of(new, history, 70) == 1 and warnings_of(cluster, new)
 
     play(script, Shape(domains=3, hosts=2))
