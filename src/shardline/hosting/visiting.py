@@ -37,7 +37,9 @@ async def reach_leader(objects: Objects, run: str, is_needed: bool) -> LeaderCli
 def has_older_job(entry: Entry) -> bool:
     """Whether a job of an earlier release may be running. It could not read a record that we write."""
     writers = (each for each in entry.run.launches if not (each.read_only or each.has_ended))
-    return entry.format < RECORD_FORMAT and any(each.epoch >= entry.run.writer_epoch for each in writers)
+    return entry.format < RECORD_FORMAT and any(
+        each.adopted or each.epoch >= entry.run.writer_epoch for each in writers
+    )
 
 
 async def refusal_by_older_job(entry: Entry, passes_silence: bool) -> VersionError | None:
