@@ -30,6 +30,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [What real clusters and clouds do](real-clusters-and-clouds.md)
 - [Hosting the coordinator in the job's agents](hosting-the-coordinator.md)
 - [A run's leader outlasts its storage](outlasting-the-storage.md)
+- [Pins for readers that cannot write](leases.md)
 - [Copies and archives](copies-and-archives.md)
 - [How an archive knows that a step descends from its latest](descent.md)
 - [An archive keeps whatever is in doubt, and gets every marked step](archives-in-doubt.md)

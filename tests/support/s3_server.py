@@ -1,5 +1,6 @@
 """A real S3 server, MinIO, on loopback. The fixtures `bucket` and `place` give a test a prefix on one."""
 
+import json
 import os
 import secrets
 import shutil
@@ -7,8 +8,10 @@ import subprocess
 import sys
 import time
 import unittest
+import urllib.parse
 import urllib.request
 from pathlib import Path
+from xml.etree import ElementTree
 
 from shardline.local.ports import HOST, Ports
 
@@ -82,3 +85,18 @@ class S3Server:
         except OSError:
             return False
         return True
+
+    def key_that_may_only_read(self):
+        """Return the variables of a temporary key, which MinIO's own STS makes."""
+        rights = {"Effect": "Allow", "Action": ["s3:GetObject", "s3:ListBucket"], "Resource": ["arn:aws:s3:::*"]}
+        policy = json.dumps({"Version": "2012-10-17", "Statement": [rights]})
+        body = urllib.parse.urlencode({"Action": "AssumeRole", "Version": "2011-06-15", "Policy": policy})
+        signed = ["--aws-sigv4", "aws:amz:us-east-1:sts", "--user", f"{KEY}:{SECRET}"]
+        command = [find_program("curl"), "-sSf", "--noproxy", "*", *signed, "--data", body, f"{self.endpoint}/"]
+        answer = ElementTree.fromstring(subprocess.check_output(command, timeout=_START_SECONDS))
+        fields = {
+            "ACCESS_KEY_ID": "AccessKeyId",
+            "SECRET_ACCESS_KEY": "SecretAccessKey",
+            "SESSION_TOKEN": "SessionToken",
+        }
+        return {f"AWS_{name}": answer.findtext(f".//{{*}}{tag}") for name, tag in fields.items()}

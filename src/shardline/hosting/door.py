@@ -6,6 +6,9 @@ or repeats the request, gets an answer that only the writer can open.
 
 A door is served with a token that anybody can work out from the seat. Its handshake therefore proves nothing of the
 caller, but does prove that the server has the key which the storage names.
+
+A caller whose token also has the seat's secret proves in the handshake that it can read the run. It may lease
+checkpoints, and nothing else.
 """
 
 import asyncio
@@ -13,7 +16,7 @@ import contextlib
 import hashlib
 import hmac
 import socket
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NoReturn, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
@@ -23,10 +26,10 @@ from shardline.errors import AuthenticationError, ShardlineError, UnavailableErr
 from shardline.hosting.seats import Seat
 from shardline.objects import layout
 from shardline.objects.interface import Objects
-from shardline.protocol.door_api import Hail, Hailed, Knock, Opened, Succeeded
+from shardline.protocol.door_api import Hail, Hailed, Knock, Lease, Leased, Opened, Succeeded
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.auth.names import new_secret
-from shardline.rpc.auth.tokens import guest_token, store_key
+from shardline.rpc.auth.tokens import guest_token, reading_token, store_key
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import sending_keepalives, serve
@@ -34,6 +37,8 @@ from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
 R = TypeVar("R", bound=Message)
+
+_Request = Hail | Knock | Succeeded | Lease
 
 _LOOKS_AT_ONCE = 64
 """Each knock costs a request to the storage, and a stranger may knock too."""
@@ -51,12 +56,23 @@ def key_of(token: str) -> str:
     return store_key(token).public.hex()
 
 
+def secret_of(token: str) -> str:
+    return hmac.digest(token.encode(), b"proof of reading", "sha256").hex()
+
+
 async def keep_door(
-    listener: socket.socket, objects: Objects, run: str, seat: Seat, token: str, is_stuck: Callable[[], bool] = bool
+    listener: socket.socket,
+    objects: Objects,
+    run: str,
+    seat: Seat,
+    token: str,
+    is_stuck: Callable[[], bool],
+    grant: Callable[[Lease], Awaitable[Leased]],
 ) -> NoReturn:
     looking, successor = asyncio.Semaphore(_LOOKS_AT_ONCE), ""
+    of_guests, of_readers = guest_token(seat.key), reading_token(seat.secret, seat.key)
 
-    async def answer(request: Hail | Knock | Succeeded, connection: Connection) -> Message:
+    async def answer(request: _Request, connection: Connection) -> Message:
         nonlocal successor
         if isinstance(request, Hail):
             if request.seat != seat.id:
@@ -67,6 +83,11 @@ async def keep_door(
                 raise AuthenticationError(f"{seat.door} finds no proof that this host has the run's token")
             successor = request.successor
             return Done()
+        if isinstance(request, Lease):
+            if connection.token != of_readers:
+                raise AuthenticationError(f"{seat.door} finds no proof that this host can read the run")
+            async with sending_keepalives(connection, _KEEPALIVE_SECONDS):
+                return await grant(request)
         async with sending_keepalives(connection, _KEEPALIVE_SECONDS), looking:
             try:
                 proof = await objects.get(_proof_name(run, seat, request.share))
@@ -77,8 +98,9 @@ async def keep_door(
         secret = X25519PrivateKey.from_private_bytes(new_secret())
         return Opened(_share_of(secret), _cipher(secret, request.share).encrypt(_NONCE, token.encode(), None))
 
-    requests, key = Hail | Knock | Succeeded, store_key(token)
-    await serve(listener, guest_token(seat.key), requests, answer, requests, role="door", key=key)
+    await serve(
+        listener, lambda: (of_guests, of_readers), _Request, answer, _Request, role="door", key=store_key(token)
+    )
 
 
 async def hail(seat: Seat, seconds: float) -> Hailed:
@@ -88,6 +110,10 @@ async def hail(seat: Seat, seconds: float) -> Hailed:
 
 async def name_successor(seat: Seat, token: str, successor: Seat, seconds: float) -> None:
     await _ask(seat, Succeeded(text := successor.pack(), _sign(token, seat, text)), Done, seconds)
+
+
+async def lease(seat: Seat, request: Lease, seconds: float) -> Leased:
+    return await _ask(seat, request, Leased, seconds, reading_token(seat.secret, seat.key))
 
 
 async def knock(objects: Objects, run: str, seat: Seat, seconds: float, background: TaskScope | None = None) -> str:
@@ -118,8 +144,8 @@ async def require_write_access(objects: Objects, run: str) -> None:
     await objects.delete([name])
 
 
-async def _ask(seat: Seat, request: Message, reply_type: type[R], seconds: float) -> R:
-    with contextlib.closing(Client(guest_token(seat.key))) as client:
+async def _ask(seat: Seat, request: Message, reply_type: type[R], seconds: float, token: str = "") -> R:
+    with contextlib.closing(Client(token or guest_token(seat.key))) as client:
         try:
             return await client.call(seat.door, request, reply_type, silence_seconds=seconds)
         except ShardlineError as error:  # another process may have the port by now, with another key or release

@@ -18,6 +18,8 @@ class Seat(msgspec.Struct, frozen=True):
     host: str
     launch: str
     """The one for which its agent has started it."""
+    secret: str = ""
+    """Whoever knows it has read the run. The seats of earlier releases have none."""
 
     def pack(self) -> str:
         return msgspec.json.encode(self).decode()

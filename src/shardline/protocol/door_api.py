@@ -1,4 +1,4 @@
-"""What anybody may ask at the door of a coordinator that an agent hosts."""
+"""What may be asked at the door of a coordinator that an agent hosts, without the run's token."""
 
 from typing import Annotated
 
@@ -8,6 +8,9 @@ from shardline.protocol.messages import Message
 
 Share = Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
 """One half of a key exchange (X25519)."""
+
+LEASED_MAX = 256
+"""A leader keeps this many checkpoints at most for all readers that cannot write, since its record lists each."""
 
 
 class Hail(Message):
@@ -41,3 +44,21 @@ class Opened(Message):
     share: Share
     token: bytes
     """The run's token, encrypted for the holder of the share that has knocked."""
+
+
+class Lease(Message):
+    """Names all the checkpoints that one reader's coordinator needs kept. Answered by `Leased`.
+
+    It takes the seat's reading token, and is all that this token adds.
+    """
+
+    reader: Annotated[int, msgspec.Meta(ge=0)]
+    """A new leader passes 0, and is told all that is leased."""
+    number: int
+    """It rises with each request, so that one which was delayed undoes no later one."""
+    serials: Annotated[list[int], msgspec.Meta(max_length=LEASED_MAX)]
+
+
+class Leased(Message):
+    serials: list[int]
+    """The others had been retired already, or are too many."""

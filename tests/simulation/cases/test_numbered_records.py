@@ -172,7 +172,10 @@ def test_a_refusal_is_of_the_newest_record():
 def test_a_leader_that_wakes_after_its_successor_changes_nothing():
     async def script(story):
         await story.commit()
-        objects = story.cluster.objects_of(story.cluster.new_process("agent", "host0"))
+        process = story.cluster.new_process("agent", "host0")
+        await process.spawn(lead(story, story.cluster.objects_of(process)))
+
+    async def lead(story, objects):
         old = await RunCoordinator.take_over(objects, RUN, 1, story.entry.seat)
         assert await RunCoordinator.take_over(objects, RUN, 1, story.entry.seat) is None
         async with old.running(Client("")):

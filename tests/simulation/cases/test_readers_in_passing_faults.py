@@ -143,7 +143,8 @@ def test_it_waits_for_room_only_where_that_can_help_and_within_its_timeout(monke
         story.job(*KEEP_SNAPPING, ranks=2, hosts=JOB_HOSTS)
         await asyncio.sleep(5)
         reader = story.job(*[Action("restore")] * 2, hosts=[READ_ONLY_HOST], read_only=True, timeout=timeout)
-        await story.until(lambda: story.restored(reader) == [1, 1], seconds, "both restores")
+        await story.until(lambda: 1 in story.restored(reader), seconds, "the join and the first restore")
+        await story.until(lambda: story.restored(reader) == [1, 1], 0.5, "the second restore")
 
     monkeypatch.setattr(_Connection, "create", create_or_refuse)
     tell(script, hosts=3)

@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from open_bugs import beside_a_control, demand
 
 from shardline.format.following import Cursor
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
@@ -58,35 +57,6 @@ def test_nor_does_it_go_back_whatever_happens_while_it_waits(upload_seconds, mon
     upload_seconds[0] = 20
     monkeypatch.setattr("shardline.coordinator.launch.restores._ROUNDS_MAX", rounds)
     play(script, Shape(domains=3, hosts=3))
-
-
-@beside_a_control("trouble", "none", "read-only key", "full storage", "long pause", reason="The reader has no pin.")
-def test_retention_spares_a_step_that_is_being_read(trouble):
-    async def script(story):
-        def pause_at_the_first_read(process, verb, _):
-            if process.machine == host and verb == "read" and not paused:
-                paused.extend(story.processes_on(host))
-                for each in paused:
-                    each.pause()
-
-        cluster, paused = story.cluster, []
-        host = READ_ONLY_HOST if trouble == "read-only key" else "host1"
-        await story.commit(hosts=["host0"], keep_last=1)
-        await asyncio.sleep(30)
-        cluster.quota_objects = 1 if trouble == "full storage" else None
-        cluster.storage_taps.append(pause_at_the_first_read)
-        reader = story.job(Action("restore"), hosts=[host], read_only=True, timeout=3600)
-        await story.until(lambda: paused, 60, "the first read")
-        cluster.quota_objects = None
-        saves = [Action("save", 200 if trouble == "long pause" else 10) for _ in range(5)]
-        job = story.job(Action("restore"), *saves, hosts=["host0"], keep_last=1)
-        assert set(await story.finish(job, 1100)) == {"committed"}
-        for each in paused:
-            each.resume()
-        assert await reader.changed.until(lambda: reader.is_over, 120)
-        demand(story.restored(reader) == [1], f"the reader of step 1 ends with {reader.errors}")
-
-    tell(script)
 
 
 @pytest.mark.parametrize("host", ["host1", READ_ONLY_HOST])

@@ -40,10 +40,12 @@ class _SnapshotChecks(SnapshotChecks):
         return super()._faulty_machines() | parted | set(cluster.cut_from_storage)
 
     def _is_excused(self, restore, *rest):
-        """A reader with a coordinator of its own knows only of commits."""
+        """A reader with a coordinator of its own knows only of commits, and so must not answer "held"."""
         cluster, launch = self._cluster, restore.launch
         is_beside = self.guests.get(launch.name, math.inf) < restore.ended or cluster.may_lack_a_pin(launch)
-        return super()._is_excused(restore, *rest) or cluster.excuses("reader beside the leader", is_beside)
+        return super()._is_excused(restore, *rest) or cluster.excuses(
+            "reader beside the leader", is_beside and not restore.is_held
+        )
 
 
 class BucketAuditor(Auditor):

@@ -141,6 +141,11 @@ class LogRecords:
                 if await (self._append(before, draft) if writes else self._is_newest(before)):
                     return result
 
+    async def in_turn(self, job: Callable[[Entry], Awaitable[None]]) -> None:
+        """Run the job between two changes."""
+        async with self._turn(None):
+            await job(self.entry)
+
     async def finish_changes(self) -> None:
         """Wait for the changes that have been asked for so far, for as long as a caller would wait behind them."""
         if not self.is_stuck:

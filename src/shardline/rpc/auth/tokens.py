@@ -37,6 +37,11 @@ def guest_token(key: str) -> str:
     return _GUEST_PREFIX + key
 
 
+def reading_token(secret: str, key: str) -> str:
+    """It opens the door of the coordinator with this public key, to one who has read the secret in the storage."""
+    return _JOB_PREFIX + secret + key
+
+
 def roster_token(roster: int) -> str:
     """A guest's token for the agents of a launch. A new coordinator shares no secret with them, but has the record."""
     return guest_token(f"{roster:x}")
