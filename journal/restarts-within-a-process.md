@@ -20,3 +20,9 @@
 **The wait has a bound.** A thread may go on with the earlier launch, and always have a newer snapshot. So a restore asks such a launch for one commit only.
 
 **Result.** The tester's program resumes from steps 20 and 40, and has 400 MB of shared memory after each restore, however many there were.
+
+## Replica groups
+
+Under torchft, the tester gave each group a Checkpointer at its start, and had the first of the quorum save. When that group was killed, the survivor's first snapshot raised, since its restore was many commits old. That refusal is right: the store cannot tell a survivor from a job that has resumed from a stale step. And had the survivor joined first, the other's save would have fenced it long before.
+
+A `take_over()` call would only have wrapped a new launch and a restore of nothing, so [the manual](../docs/recipes.md#replica-groups-under-torchft) has those two lines instead. A group that loses first place drops its Checkpointer, since `close` would stall every group for a commit. The recipe does not catch `LaunchError`, since a group's ranks hear of a fence at different steps, and only some would open a new launch. The test hands the run over four times under the real torchft, and then restarts it.
