@@ -152,6 +152,8 @@ Each page records one design decision: the problem, the options that were tried 
 - [Sparing a trainer's steps](sparing-a-trainers-steps.md)
 - [Keeping Lightning's contract](keeping-lightning-s-contract.md)
 - [Guessing a stream's place in Lightning](guessing-a-stream-s-place.md)
+- [Lightning's place in the data, beside its own files](lightning-beside-its-files.md)
+- [Going through a trainer's own code](trainers-own-code.md)
 
 ## Speed
 

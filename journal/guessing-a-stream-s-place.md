@@ -1,5 +1,7 @@
 # Guessing a stream's place in Lightning
 
+[A comparison with Lightning's own files](lightning-beside-its-files.md) has since replaced the tests that this page names.
+
 **The problem.** A loader's state says neither [whether it counts the item that was given last](bugs/lightning-own-loader-repeats-a-batch.md), nor [what the next pass does with it](bugs/lightning-stream-after-an-epoch.md). So some streams repeat or miss rows at a resume.
 
 **The attempt.** Commit 6c1cb8ef took every loader's state before Lightning's fetch ahead. At a resume it dropped an item if the state stayed the same for that one and changed with the next. After an epoch it loaded the state from before the last batch and read that batch again. It took `limit_train_batches` or `max_steps` to mean that a stream outlasts its epochs. Its tests passed for eight kinds of stream.

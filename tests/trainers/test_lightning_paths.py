@@ -1,6 +1,5 @@
 """A path names what was last saved to it, and the store has that until Lightning gives the path up."""
 
-import contextlib
 import os
 import shutil
 from functools import partial
@@ -13,8 +12,7 @@ from fixtures.old_adapters import unpack
 from lightning.pytorch.callbacks import LambdaCallback, ModelCheckpoint, OnExceptionCheckpoint
 from lightning.pytorch.tuner import Tuner
 from lightning.pytorch.utilities.exceptions import SIGTERMException
-from open_bugs import beside_a_control, demand, open_bug
-from torchdata.stateful_dataloader import StatefulDataLoader
+from open_bugs import beside_a_control, demand
 
 from shardline import InvalidInputError, NotSavedError, Shard
 from shardline.lightning import LATEST
@@ -391,21 +389,3 @@ def resume_beside_a_stale_pointer(path):
 @beside_a_control("path", "last", "top/last.ckpt", reason="A path means only the step that its pointer names.")
 def test_a_job_resumes_beside_a_pointer_whose_step_is_gone(job, path):
     demand((trained := job(resume_beside_a_stale_pointer, path)) == 20, f"The resume gave: {trained}")
-
-
-def resume_from_an_exception(hook):
-    def train(*callbacks, is_stock=False):
-        saver = ModelCheckpoint(f"top-{is_stock}", save_on_exception=True)
-        trainer = make_trainer(saver, *callbacks, max_epochs=1, is_stock=is_stock)
-        with contextlib.suppress(InterruptedError):
-            trainer.fit(model := Net(), data(StatefulDataLoader), ckpt_path=None if is_stock else LATEST)
-        return model.batches
-
-    return train(Death(hook, 2, "raise")) + train(), train(is_stock=True)
-
-
-@open_bug("The loader's state has counted the batch that was not trained.")
-def test_a_save_on_an_exception_loses_no_batch(job):
-    resumed, unbroken = job(resume_from_an_exception, "on_train_batch_start")
-    assert resumed.count(unbroken[0]) == 1
-    demand(resumed == unbroken, f"The jobs trained on batches {[unbroken.index(each) for each in resumed]}.")

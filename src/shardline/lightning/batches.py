@@ -20,7 +20,8 @@ from shardline.lightning.fetching import Fetcher, Order
 from shardline.lightning.passes import has_stateful_dataset_here, read_to_end
 
 BETWEEN_EPOCHS = "shardline_between_epochs"
-"""The key that marks the checkpoint of a snapshot after an epoch."""
+"""The key that marks the checkpoint of a snapshot after an epoch. Its loaders' states count only with `max_steps`, as
+in Lightning's file of an epoch's end. Earlier releases took it within a fit too, and set the key to True."""
 ORDER = "shardline_order"
 """The key of a rank's `Order` in Lightning's checkpoint."""
 _FINISHED = "_iterator_finished"
@@ -81,7 +82,8 @@ def find_place(trainer: Any, checkpoint: dict[str, Any]) -> None:
     """
     _reopen_cut_epoch(trainer, checkpoint)
     saved = checkpoint["loops"]["fit_loop"]["state_dict"]
-    states = saved.get("combined_loader", [])
+    has_states = checkpoint.get(BETWEEN_EPOCHS, True) or trainer.max_steps != -1
+    states = saved.get("combined_loader", []) if has_states else []
     is_left = not _are_torchdata_s(states) or (not states and type(trainer.datamodule).__qualname__ in checkpoint)
     if (is_between := BETWEEN_EPOCHS in checkpoint) or not is_left:
         saved.pop("combined_loader", None)
@@ -165,7 +167,7 @@ class _Resume:
             elif loop.batch_progress.is_last_batch:
                 self._end_pass(fetcher.combined_loader)
                 fetcher.follow_pass(self.order)
-                fetcher.done = True
+                fetcher.stay_after_pass(self.states)
             else:
                 fetcher.begin_again(self.order, trained, self._load(fetcher.combined_loader))
         generators.set({} if not trained and self._has_new_loaders() else self.order.get("at_save", {}))
@@ -188,10 +190,7 @@ class _Resume:
                     batches = loader._get_iterator()
                     is_open_stream = isinstance(loader.dataset, IterableDataset) and not batches._finished
                     if is_open_stream and batches._num_yielded == sized_len(loader):
-                        try:
-                            read_to_end(loader, batches, state)
-                        except Exception:  # It needs the hooks first. `_end_pass` reads it again, and lets it raise.
-                            continue
+                        read_to_end(loader, batches, state)
                         batches = None
                     self._saved_passes.append((loader, batches))
 

@@ -52,6 +52,7 @@ class Fetcher(_PrefetchDataFetcher):
             combined._iterator = _SUPPORTED_MODES[combined._mode]["iterator"](combined.flattened, combined.limits)
         else:
             self.end_resumed_pass()
+            combined.__dict__.pop("_state_dicts", None)
             had_workers = [_keeps_workers(each) and each._iterator is not None for each in combined.flattened]
             with self.generators.watched() as drawn:
                 self.iterator = iter(combined)
@@ -106,6 +107,10 @@ class Fetcher(_PrefetchDataFetcher):
         """Note that a new epoch is due, while the loaded states may still be in the pass that had this order."""
         self._saved_fetch = {name: mark for name, mark in order.get("last_fetch", {}).items() if name == "end"}
         self._may_be_in_saved_pass = self.length is None
+
+    def stay_after_pass(self, states: list[Any]) -> None:
+        """Until the next pass, a save gets the loaded states. A stream may have none before it has given a batch."""
+        self.done, self.combined_loader._state_dicts = True, states.copy
 
     def order(self) -> Order:
         generators = self.generators

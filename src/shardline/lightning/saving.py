@@ -56,7 +56,7 @@ class SavesToShardline(Strategy):
     store, run: as for a Checkpointer, which is then open during each `fit`, `test` and so on. Or `store` is a
         Checkpointer that the program opens and closes.
     options: the Checkpointer's options. All other keywords go to Lightning's strategy.
-    snapshot_every: take a snapshot whenever `global_step` has passed a multiple of this, and at an epoch's last batch.
+    snapshot_every: take a snapshot whenever `global_step` has passed a multiple of this, and after each epoch.
     resume_from_held: resume from the snapshot in the hosts' memory without waiting for its commit.
     skip_batches: whether `fit` skips the batches that the resumed epoch has trained on.
     """

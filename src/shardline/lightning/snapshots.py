@@ -1,12 +1,16 @@
 """Takes snapshots when all the work of a batch or an epoch is done, and has Lightning go on from there.
 
 No hook of Lightning's runs that late: validation, the module's own hooks and some schedulers come after them.
+
+A loader's state between two epochs does not say whether its pass has ended. So if a loader has a state, the snapshot of
+an epoch is taken after the next one's first step.
 """
 
 from collections.abc import Callable
 from functools import partial
 from typing import Any
 
+from lightning.fabric.utilities.types import _Stateful
 from lightning.pytorch.callbacks import Callback
 from lightning.pytorch.loops.progress import _BatchProgress
 from lightning.pytorch.utilities.exceptions import SIGTERMException
@@ -17,7 +21,7 @@ from shardline.lightning.batches import BETWEEN_EPOCHS
 class Snapshots(Callback):
     def __init__(self, every: int) -> None:
         self._every, self._seen = every, 0
-        self._stops_midway = False
+        self._stops_midway = self._is_put_off = False
 
     def on_train_start(self, trainer: Any, pl_module: Any) -> None:
         self._seen = trainer.global_step
@@ -37,7 +41,8 @@ class Snapshots(Callback):
             return
         stops_early = trainer.should_stop and trainer.fit_loop._can_stop_early
         self._stops_midway = stops_early or 0 <= trainer.max_steps <= self._seen
-        if self._stops_midway or self._seen // self._every > before // self._every:
+        if self._stops_midway or self._is_put_off or self._seen // self._every > before // self._every:
+            self._is_put_off = False
             checkpoint = trainer._checkpoint_connector.dump_checkpoint(False)
             # With the counts of `on_train_batch_end`, Lightning goes on with the next batch and repeats nothing.
             counts = checkpoint["loops"]["fit_loop"]
@@ -49,7 +54,12 @@ class Snapshots(Callback):
     def _after_epoch(self, trainer: Any) -> None:
         if self._stops_midway:  # Lightning ends that epoch too, but a longer job must go on within it.
             return
-        checkpoint = trainer._checkpoint_connector.dump_checkpoint(False) | {BETWEEN_EPOCHS: True}
+        has_states = any(isinstance(each, _Stateful) for each in trainer.fit_loop._combined_loader.flattened)
+        # An epoch of one step has no place for a snapshot within it.
+        self._is_put_off = has_states and not (self._is_put_off or trainer.fit_loop.done)
+        if self._is_put_off:
+            return
+        checkpoint = trainer._checkpoint_connector.dump_checkpoint(False) | {BETWEEN_EPOCHS: False}
         batches = checkpoint["loops"]["fit_loop"]["epoch_loop.batch_progress"]
         batches |= _BatchProgress().state_dict() | {"total": batches["total"]}
         trainer.strategy.snapshot(checkpoint, True)
