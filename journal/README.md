@@ -154,6 +154,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Guessing a stream's place in Lightning](guessing-a-stream-s-place.md)
 - [Lightning's place in the data, beside its own files](lightning-beside-its-files.md)
 - [Going through a trainer's own code](trainers-own-code.md)
+- [Frozen layers and experts under Megatron](megatron-frozen-layers.md)
 
 ## Speed
 

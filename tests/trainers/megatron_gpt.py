@@ -3,6 +3,7 @@
 import argparse
 import hashlib
 import random
+import re
 import signal
 from dataclasses import dataclass
 from typing import Any
@@ -14,7 +15,8 @@ import numpy as np
 import torch
 import torch.distributed as dist
 from megatron.core import parallel_state, tensor_parallel
-from megatron.core.dist_checkpointing import ShardedObject
+from megatron.core.dist_checkpointing import ShardedObject, ShardedTensor
+from megatron.core.dist_checkpointing.mapping import ShardedTensorFactory
 from megatron.core.distributed import DistributedDataParallel, DistributedDataParallelConfig, finalize_model_grads
 from megatron.core.models.gpt import GPTModel
 from megatron.core.models.gpt.gpt_layer_specs import get_gpt_layer_local_spec
@@ -43,6 +45,13 @@ class Options:
     distributed_optimizer: bool = True
     instances: int = 1
     seed: int = 1
+    frozen: str = ""
+    """A pattern for what is not trained. It sees each parameter's key, and the numbers of its layer and expert."""
+
+
+def _metadata() -> dict[str, Any]:
+    group = parallel_state.get_data_parallel_group(with_context_parallel=True)
+    return {"singleton_local_shards": False, "chained_optim_avoid_prefix": True, "dp_cp_group": group}
 
 
 class Gpt:
@@ -95,6 +104,12 @@ class Gpt:
             ).to(self.dtype)
             for stage in (range(options.chunks) if options.chunks else [None])
         }
+        for module in self.modules.values() if options.frozen else ():
+            for item in module.sharded_state_dict(metadata=_metadata()).values():
+                part = item.build()[0] if isinstance(item, ShardedTensorFactory) else item
+                if isinstance(part, ShardedTensor) and isinstance(item.data, torch.nn.Parameter):
+                    name = f"{part.key}{list(part.global_offset[: part.prepend_axis_num])}"
+                    item.data.requires_grad_(not re.search(options.frozen, name))
         shared = {"use_distributed_optimizer": options.distributed_optimizer}
         ddp_config = DistributedDataParallelConfig(grad_reduce_in_fp32=True, **instances, **shared)
         self.chunks = [DistributedDataParallel(config, ddp_config, module) for module in self.modules.values()]
@@ -136,7 +151,7 @@ class Gpt:
     def state(self, step: int = 0, *, stock: dict[str, Any] | None = None, is_loading: bool = False) -> dict[str, Any]:
         """As Megatron-LM's `generate_state_dict` makes it. With `stock` as metadata, Megatron shards the optimizer."""
         group = parallel_state.get_data_parallel_group(with_context_parallel=True)
-        metadata = {"singleton_local_shards": False, "chained_optim_avoid_prefix": True, "dp_cp_group": group}
+        metadata = _metadata()
         generators = {
             "python": random.getstate(),
             "numpy": np.random.get_state(),

@@ -111,6 +111,10 @@ class Rank:
     def save_with_megatron(self, folder: str, step: int, sharding: str) -> None:
         dist_checkpointing.save(self.gpt.state(step, stock={"distrib_optim_sharding_type": sharding}), folder)
 
+    def is_unsharded_as_with_megatron(self, folder: str, key: str) -> bool:
+        ours, theirs = self.load_unsharded(key), dist_checkpointing.load_common_state_dict(folder)[key]
+        return bool(ours["optimizer"] == theirs["optimizer"] if key == "optimizer" else ours == theirs)
+
     def load_weights_behind_a_freeze(self) -> None:
         gc.freeze()
         try:

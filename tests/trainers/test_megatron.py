@@ -180,6 +180,9 @@ def test_a_checkpoint_of_megatron_is_imported_and_resumes(healthy: Cluster, four
         ("bf16", {"bf16": True}, {"pp": 2}, {"tp": 2}, 2e-3),
         ("dropout", {"dropout": 0.1}, {"pp": 2}, None, 0),
         ("experts", {"experts": 4}, {"ep": 4}, {"ep": 2, "pp": 2}, 1e-5),
+        ("frozen-layer", {"frozen": r"\[1]"}, {"tp": 2}, {"pp": 2}, 1e-5),
+        ("frozen-stage", {"frozen": r"embedding|\[[01]]"}, {"pp": 2}, {"tp": 2}, 1e-5),
+        ("frozen-experts", {"experts": 4, "frozen": r", [02]]"}, {"ep": 2}, {"ep": 2, "pp": 2}, 1e-5),
         ("optimizer-instances", {}, {"instances": 2}, {"tp": 2}, 1e-5),
         ("plain-optimizer", {"distributed_optimizer": False}, {"tp": 2}, {"pp": 2}, 1e-5),
     ],
@@ -238,6 +241,14 @@ def test_what_is_not_sharded_and_differs_by_rank_is_never_lost_in_silence(health
     four.call("commit_with", 3, [{"position": PerRank(rank)} for rank in range(4)])
     assert not any(four.call("warnings"))
     assert four.call("load_per_rank", "position") == [0, 1, 2, 3]
+
+
+def test_the_arguments_are_rank_0_s_as_in_megatron_s_files(healthy: Cluster, four: MegatronJob, tmp_path: Path) -> None:
+    start(four, healthy, "arguments", **SPLIT).train(1)
+    four.call("commit", 1)
+    four.call("save_with_megatron", str(tmp_path), 1, "fully_reshardable")
+    for key in "args", "optimizer":
+        assert all(four.call("is_unsharded_as_with_megatron", str(tmp_path), key)), key
 
 
 @pytest.mark.parametrize("rows", [104, 256])

@@ -22,6 +22,7 @@ import shardline.torch
 from shardline import InvalidInputError, Keyed, NotFoundError, PerRank, Pinned
 from shardline.adapter import StoreAddress
 from shardline.megatron.masters import refresh_main_copies
+from shardline.megatron.optimizer import OPTIONS, joined_options, options_by_name, unstacked
 from shardline.megatron.sharded import is_saved_here, model_shards, optimizer_shards, split_off_optimizers
 from shardline.torch.extra_state import (
     has_engine,
@@ -75,7 +76,7 @@ class Checkpointer(shardline.torch.Checkpointer):
         flat = _take_per_rank(common)
         # A load gives one part to all ranks. With these copies, the save fails if another rank's differs.
         flat |= {f"{_COMPARED}{key}": (common[key],) for key in sorted(common.keys() - _NOT_COMPARED, key=str)}
-        for name, item, shards in chain(model_shards(sharded), optimizer_shards(optimizers.values(), state, False)):
+        for name, item, shards in chain(model_shards(sharded), optimizer_shards(optimizers.values(), state, None)):
             if is_saved_here(item):
                 flat.setdefault(name, []).extend(shards)
         # Megatron stores each object in a list of one. A tuple is read back the same way, and stays one plain value.
@@ -83,8 +84,8 @@ class Checkpointer(shardline.torch.Checkpointer):
             if isinstance(item, ShardedObject) and is_main_replica(item.replica_id):
                 flat[item.unique_key] = (item.data,)
         if self.rank == 0:
-            flat[_COMMON] = (common | {key: optimizer.state_dict() for key, optimizer in optimizers.items()},)
-        return super().adapt(flat, overlap)
+            flat[_COMMON] = (common,)
+        return super().adapt(flat | options_by_name(optimizers), overlap)
 
     # `rewind` and `cast` are off for the reasons that `shardline.Checkpointer.restore` and `RestoreOptions` give.
     # `broadcast` is off for those that `shardline.torch.Checkpointer.restore` gives. See journal/broadcast.md.
@@ -130,18 +131,24 @@ class Checkpointer(shardline.torch.Checkpointer):
         flat: dict[str, Any] = {item.unique_key: None for item in nested_values(sharded) if _is_object(item)}
         flat |= per_rank
         flat[_COMMON], resized, replaced = None, set(), set()
-        for name, item, shards in chain(model_shards(sharded), optimizer_shards(optimizers.values(), state, True)):
-            if cast and optimizers and _is_main_copy_closer(pinned, name, item.data.dtype):
-                replaced.add(name)
-                name = _MAIN_COPY + name
+        flat |= (options := {name: None for name in pinned.values if name.startswith(OPTIONS)})
+        of_optimizers = optimizer_shards(optimizers.values(), state, pinned.tensors)
+        for name, item, shards in chain(model_shards(sharded), of_optimizers):
+            if cast and optimizers and name == item.key:
+                main, within = unstacked(_MAIN_COPY + name, item, shards, pinned.tensors)
+                if _is_main_copy_closer(pinned, name, main, item.data.dtype):
+                    replaced.add(name)
+                    name, shards = main, within
             flat.setdefault(name, []).extend(shards)
-            if item.allow_shape_mismatch and name in pinned.tensors and pinned.tensors[name].shape != item.global_shape:
+            saved = pinned.tensors.get(name) if item.allow_shape_mismatch else None
+            if saved and any(saved.shape != tuple(each.global_shape) for each in shards):
                 # The vocabulary's padding depends on the tensor-parallel size. New rows are zero, as in Megatron.
                 resized.add(glob.escape(name))
                 for shard in shards:
                     shard.data.zero_()
         self.fill(pinned, flat, cast=cast, resize=resized)
         flat[_COMMON][0].update(_left_out_by_rank_0(pinned, flat[_COMMON][0]))
+        flat[_COMMON][0].update(joined_options({name: flat[name] for name in options}))
         if state:
             self._warn_of_unloaded_tensors(pinned, flat.keys() | replaced)
         exempt = names_of_no_pickles("", dict_list_map_outplace(lambda item: item.data, sharded))
@@ -171,9 +178,9 @@ class Checkpointer(shardline.torch.Checkpointer):
             log.warning("%r and %d more tensors were saved, but no rank has loaded them.", first, more)
 
 
-def _is_main_copy_closer(pinned: Pinned, name: str, dtype: torch.dtype) -> bool:
+def _is_main_copy_closer(pinned: Pinned, name: str, name_of_main: str, dtype: torch.dtype) -> bool:
     """In fp32 a weight is its own main copy. So if it was saved in bf16 or fp16, it must get the saved main copy."""
-    weight, main = pinned.tensors.get(name), pinned.tensors.get(_MAIN_COPY + name)
+    weight, main = pinned.tensors.get(name), pinned.tensors.get(name_of_main)
     return bool(weight and main and dtype == torch.float32 and main.dtype == "float32" != weight.dtype)
 
 

@@ -3,10 +3,15 @@
 Each data-parallel rank holds one flat range of a parameter's main copy and moments. To save those in a form that fits
 any layout, Megatron first gathers whole parameters. Here each range is given as the few boxes that it covers in the
 parameter's global tensor, under the names that Megatron's fully reshardable format uses.
+
+That format stacks a weight's layers and experts in one tensor, which would have gaps where some of them are frozen. So
+each gets a name of its own, such as `optimizer.state.exp_avg.<key>/<layer>/<expert>`.
 """
 
 import copy
-from collections.abc import Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Container, Iterator, Mapping
+from dataclasses import replace
 from typing import Any
 
 from megatron.core.dist_checkpointing.dict_utils import nested_values
@@ -15,6 +20,9 @@ from megatron.core.optimizer import ChainedOptimizer
 from megatron.core.optimizer.distrib_optimizer import DistributedOptimizer
 
 from shardline import InvalidInputError, Shard
+from shardline.adapter import AnyCopy
+
+OPTIONS = "optimizer_options."
 
 
 def shards_of(optimizer: Any, described: Mapping[int, Any], is_loading: bool) -> Iterator[tuple[str, Any, list[Shard]]]:
@@ -37,6 +45,35 @@ def shards_of(optimizer: Any, described: Mapping[int, Any], is_loading: bool) ->
                     "the `sharded_state_dict()` of every model chunk beside the optimizer."
                 )
             yield from _shards_of_parameter(each, described[id(parameter)])
+
+
+def unstacked(name: str, item: Any, shards: list[Shard], saved: Container[str] = ()) -> tuple[str, list[Shard]]:
+    """Return the name and the Shards within the item's own layer, unless the stack is among the `saved` names."""
+    if not (axes := item.prepend_axis_num) or name in saved:
+        return name, shards
+    return "/".join([name, *map(str, item.global_offset[:axes])]), [
+        replace(each, data=each.data[(0,) * axes], global_shape=each.global_shape[axes:], offset=each.offset[axes:])
+        for each in shards
+    ]
+
+
+def options_by_name(optimizers: Mapping[str, Any]) -> dict[str, AnyCopy]:
+    """Return the `state_dict()` of each link of a chain. A rank whose layers are frozen does not know its step."""
+    return {
+        f"{OPTIONS}{key}/{number}": AnyCopy((each.state_dict(),))
+        for key, optimizer in optimizers.items()
+        for number, each in enumerate(unchained(optimizer))
+        if getattr(each, "model_param_gbuf_map", None)
+    }
+
+
+def joined_options(saved: Mapping[str, Any]) -> dict[str, Any]:
+    """Turn what `options_by_name` has saved into each optimizer's `state_dict()`."""
+    chains = defaultdict[str, dict[int, Any]](dict)
+    for name, (state,) in saved.items():
+        key, _, number = name.removeprefix(OPTIONS).rpartition("/")
+        chains[key][int(number)] = state
+    return {key: [*map(links.get, range(max(links) + 1))] if max(links) else links[0] for key, links in chains.items()}
 
 
 def unchained(optimizer: Any) -> list[Any]:

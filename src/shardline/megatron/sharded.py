@@ -1,6 +1,6 @@
 """A sharded state dict as the flat state that `shardline.torch` takes, under the names that Megatron saves it with."""
 
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import Any
 
 import torch
@@ -10,7 +10,7 @@ from megatron.core.dist_checkpointing.mapping import ShardedTensor, ShardedTenso
 from megatron.core.optimizer import MegatronOptimizer
 
 from shardline import InvalidInputError, Shard
-from shardline.megatron.optimizer import shards_of
+from shardline.megatron.optimizer import shards_of, unstacked
 
 
 def split_off_optimizers(state: Mapping[str, Any]) -> tuple[dict[str, Any], dict[str, Any]]:
@@ -30,12 +30,15 @@ def split_off_optimizers(state: Mapping[str, Any]) -> tuple[dict[str, Any], dict
 
 
 def optimizer_shards(
-    optimizers: Iterable[Any], state: Mapping[str, Any], is_loading: bool
+    optimizers: Iterable[Any], state: Mapping[str, Any], saved: Container[str] | None
 ) -> Iterator[tuple[str, Any, list[Shard]]]:
+    """A load gives the `saved` names, since Megatron and earlier releases stack the layers."""
     items = (item for item in nested_values(dict(state)) if isinstance(item, ShardedTensor | ShardedTensorFactory))
     described = {id(item.data): item for item in items}
     for optimizer in optimizers:
-        yield from shards_of(optimizer, described, is_loading)
+        for name, item, shards in shards_of(optimizer, described, is_loading=saved is not None):
+            own_name, own_shards = unstacked(name, item, shards, saved or ())
+            yield own_name, item, own_shards
 
 
 def model_shards(sharded: dict[str, Any]) -> Iterator[tuple[str, Any, list[Shard]]]:
