@@ -12,7 +12,7 @@
 
 These options were reasoned, and only the last was built. A layer with loading code of its own gets copies, as it does from `shardline.torch`, so a restore may briefly hold a second copy of the rank's weights.
 
-**The optimizer** within ZeRO's takes each partition for one parameter. Whatever its `state_dict()` has besides moments is now saved by every rank. That showed a fifth wrong answer: a number for each parameter, such as a running norm, differs by partition, and all had got one partition's. Each now gets its own on the same layout. On another, the restore is refused unless all were equal. DeepSpeed's files cannot be resized at all.
+**The optimizer** within ZeRO's takes each partition for one parameter. Whatever its `state_dict()` has besides moments is now saved by every rank. That showed a fifth wrong answer: a number for each parameter, such as a running norm, differs by partition, and all had got one partition's. Each now gets its own on the same layout. On another, the restore is refused unless all were equal. DeepSpeed's files cannot be resized at all. That refusal struck Transformers' `optim="adafactor"`, which notes a norm that each step finds anew, so that adapter says that any partition's will do.
 
 **The other adapters,** read against their trainers' code:
 

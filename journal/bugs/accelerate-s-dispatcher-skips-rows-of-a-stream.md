@@ -6,4 +6,4 @@ Found by an independent tester.
 
 **Cause.** Accelerate's dispatcher takes the loader's state after it has fetched ahead. It corrects the counts in that state, but not the stream's own place.
 
-**Test.** `tests/trainers/test_accelerate_streams.py` shows it. This is open.
+**Test.** `tests/trainers/test_accelerate_streams.py` shows that we equal `torch.save`. The fault is Accelerate's.

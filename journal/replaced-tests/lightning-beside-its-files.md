@@ -11,3 +11,5 @@
 | A file that was saved after `fit` is exact for a plain loader, and an expected failure for a stream. | The same for the plain one. Five others must do no worse than without Shardline. | No. |
 
 All jobs of one case now share a process, and the last one saves nothing. The cases with several stops cover saves after a resume. The epochs of the streams that a hook tells their epoch have four batches, and not twelve.
+
+Two other expected failures became comparisons in the same way. Accelerate's dispatching loader must give the rows that it gives after `torch.save`. torchtitan's count of tokens from an imported or older step must equal the one from its own files. The old tests passed with any wrong value, and their controls remain.

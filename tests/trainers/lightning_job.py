@@ -11,8 +11,10 @@ import pytest
 import torch
 from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint, Timer
 from torch.distributed.fsdp import fully_shard
+from torch.optim.lr_scheduler import MultiStepLR, ReduceLROnPlateau
 from torch.utils.data import DataLoader, DistributedSampler
 from torchdata.stateful_dataloader import StatefulDataLoader
+from torchmetrics import MeanMetric
 
 from shardline.lightning import ShardlineDDPStrategy, ShardlineStrategy
 from shardline.torch import Checkpointer
@@ -31,7 +33,7 @@ class Model(lightning.LightningModule):
     def __init__(self, is_sharded):
         super().__init__()
         self.net = torch.nn.Sequential(torch.nn.Embedding(50, 7), torch.nn.Linear(7, 50))
-        self.is_sharded, self.losses = is_sharded, []
+        self.is_sharded, self.losses, self.mean = is_sharded, [], MeanMetric()
 
     def configure_model(self):
         if self.is_sharded:
@@ -39,12 +41,14 @@ class Model(lightning.LightningModule):
 
     def configure_optimizers(self):
         optimizer = torch.optim.AdamW(self.parameters(), lr=0.05)
-        return [optimizer], [{"scheduler": torch.optim.lr_scheduler.MultiStepLR(optimizer, [7]), "interval": "step"}]
+        plateau = {"scheduler": ReduceLROnPlateau(optimizer, patience=END), "monitor": "own", "interval": "step"}
+        return [optimizer], [{"scheduler": MultiStepLR(optimizer, [7]), "interval": "step"}, plateau]
 
     def training_step(self, tokens, _):
         loss = torch.nn.functional.cross_entropy(self.net(tokens), tokens // 2)
         self.losses.append(self.trainer.strategy.reduce(loss.detach().clone()).item())
         self.log("own", float(RANK - self.global_step))
+        self.mean.update(loss.detach())
         return loss
 
     def on_train_batch_end(self, *_):
@@ -72,7 +76,8 @@ def fit(run, seed, stop, is_sharded=False, snapshot_every=None, loader=DataLoade
     trainer = lightning.Trainer(accelerator="cpu", devices=RANKS, strategy=strategy, max_steps=stop, **more)
     samples = range(BATCH * BATCHES)
     batches = loader(samples, BATCH // RANKS, sampler=DistributedSampler(samples, RANKS, RANK))
-    trainer.fit(model := Model(is_sharded), batches, ckpt_path=path if run else None)
+    (model := Model(is_sharded)).mean.persistent(not isinstance(run, Checkpointer))  # That would need `may_differ`.
+    trainer.fit(model, batches, ckpt_path=path if run else None)
     return model.losses
 
 

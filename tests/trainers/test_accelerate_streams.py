@@ -1,12 +1,13 @@
 """Accelerate prepares a stateful loader over a stream that has a state."""
 
+import io
 import os
 import secrets
 
+import pytest
 import torch
 import torch.distributed as dist
 from harness import PATIENCE
-from open_bugs import beside_a_control, demand
 from torch_ranks import on_ranks
 
 from shardline.torch import Checkpointer
@@ -28,13 +29,17 @@ def first_rows_after_a_resume(store, run, dispatches):
 
     batches = iter(loader := prepared())
     next(batches)
+    torch.save(loader.state_dict(), file := io.BytesIO())
+    (from_file := prepared()).load_state_dict(torch.load(io.BytesIO(file.getvalue()), weights_only=False))
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
         ckpt.commit(1, {"loader": loader})
         ckpt.restore({"loader": (loader := prepared())})
-    return next(iter(loader))["row"].tolist()
+    return [next(iter(each))["row"].tolist() for each in (loader, from_file)]
 
 
-@beside_a_control("dispatches", False, True, reason="journal/bugs/accelerate-s-dispatcher-skips-rows-of-a-stream.md")
-def test_a_stream_goes_on_at_the_next_row(healthy, dispatches):
-    rows = on_ranks(healthy, 2, first_rows_after_a_resume, secrets.token_hex(8), dispatches)
-    demand(rows == [[4, 5], [6, 7]], f"The ranks got {rows}.")
+@pytest.mark.parametrize("dispatches", [False, True])
+def test_a_stream_goes_on_as_after_torch_save(healthy, dispatches):
+    """A loader that dispatches takes its state after it has fetched ahead, and so skips rows either way."""
+    ours, theirs = zip(*on_ranks(healthy, 2, first_rows_after_a_resume, secrets.token_hex(8), dispatches), strict=True)
+    assert ours == theirs
+    assert (ours == ([4, 5], [6, 7])) != dispatches

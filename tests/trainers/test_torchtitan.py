@@ -436,6 +436,17 @@ def test_so_it_does_from_an_older_step_whose_loaders_tell_its_size(healthy: Clus
     assert before == after > 0
 
 
+def test_where_a_step_does_not_tell_the_count_is_as_from_torchtitan_s_files(healthy: Cluster, start: Start) -> None:
+    options = *COUNTING, "--training.steps", 1
+    folder = start(2, *options).finish().checkpoint_folder
+    shardline(healthy, "import", folder / "step-1", "imported-tokens", "--step", 1, "--trust-pickle")
+    start(2, *options, *use(healthy, "untold-tokens"), setup=_save_as_an_earlier_release).finish()
+    sources = ("--checkpoint.folder", folder), use(healthy, "imported-tokens"), use(healthy, "untold-tokens")
+    jobs = [start(1, *options, *each).finish() for each in sources]
+    theirs, *ours = ([(each["step"], each["tokens"]) for each in job.records("state")] for job in jobs)
+    assert ours == [theirs, theirs] and theirs[0][0] == 1
+
+
 def _commit_each_snapshot() -> None:
     """Every step then commits, however slow the machine is."""
     from shardline import Admin

@@ -4,11 +4,10 @@ import secrets
 from functools import partial
 
 import pytest
-from commands import shardline
 from open_bugs import beside_a_control, demand
 
 from shardline import Admin, NotFoundError
-from trainers.test_torchtitan import COUNTING, TEXT, _save_as_an_earlier_release, use, wait_for_each_save
+from trainers.test_torchtitan import COUNTING, TEXT, use, wait_for_each_save
 from trainers.test_torchtitan_loader import add_to_state
 from trainers.torchtitan_jobs import Job
 
@@ -32,25 +31,6 @@ def test_a_job_that_goes_on_from_load_step_leaves_the_later_step(healthy, tmp_pa
     again = "--checkpoint.load_step", 5, "--checkpoint.interval", 1, "--training.steps", 8
     assert list(Job(tmp_path / "second", 1, (*options, *again), setup=setup).finish().losses) == [6, 7, 8]
     assert is_there()
-
-
-@beside_a_control(
-    "origin", "this release", "import", "earlier release", reason="The step does not say how many ranks had counted."
-)
-def test_the_count_of_tokens_outlasts_a_resize_whoever_has_saved_the_step(healthy, tmp_path, origin):
-    options, chosen = (*COUNTING, "--training.steps", 1), use(healthy, run := secrets.token_hex(8))
-    if origin == "import":
-        first = Job(tmp_path / "first", 2, options).finish()
-        shardline(healthy, "import", first.checkpoint_folder / "step-1", run, "--step", 1, "--trust-pickle")
-    else:
-        setup = _save_as_an_earlier_release if origin == "earlier release" else None
-        first = Job(tmp_path / "first", 2, (*options, *chosen), setup=setup).finish()
-    second = Job(tmp_path / "second", 1, (*options, *chosen)).finish()
-    before, after = (
-        sum(each["tokens"] for each in job.records("state") if each["step"] == 1) for job in (first, second)
-    )
-    assert before and after and not second.losses
-    demand(before == after, f"the job had seen {before} tokens, and goes on from {after}")
 
 
 def add_a_shape(shape):

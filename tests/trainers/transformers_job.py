@@ -33,8 +33,19 @@ ZERO_3 = {
 CASES = {
     "ddp": {"save_steps": 1, "save_total_limit": 2},
     "fsdp": {"is_sharded": True, "snapshot_every": 1, "save_strategy": "no"},
+    "common-options": {
+        "save_steps": STOP,
+        "eval_strategy": "steps",
+        "metric_for_best_model": "loss",
+        "lr_scheduler_type": "reduce_lr_on_plateau",
+        "optim": "adafactor",
+        "include_num_input_tokens_seen": "all",
+        "restore_callback_states_from_checkpoint": True,
+    },
     "zero": {"deepspeed": ZERO_3, "save_steps": STOP},
 }
+ADAFACTOR = CASES["zero"] | {"optim": "adafactor"}
+"""Under ZeRO its steps depend on the partitions, so no unbroken job is the measure."""
 recipe = runpy.run_path(str(Path(__file__).parents[2] / "examples" / "train_accelerate.py"))["train"]
 
 
@@ -59,6 +70,8 @@ def build(run, seed, callbacks=(), dropout=0.0, is_sharded=False, snapshot_every
     sizes = {"hidden_size": 8, "intermediate_size": 10, "num_hidden_layers": 1, "num_attention_heads": 2}
     config = transformers.LlamaConfig(vocab_size=31, attention_dropout=dropout, tie_word_embeddings=True, **sizes)
     usual = {"model": transformers.LlamaForCausalLM(config), "args": args, "callbacks": list(callbacks)}
+    if args.restore_callback_states_from_checkpoint:
+        usual["callbacks"].append(transformers.EarlyStoppingCallback(END))
     usual |= {"train_dataset": DATA, "eval_dataset": DATA[:BATCH]}
     own = {"store": STORE, "run": f"{RUN}-{run}", "snapshot_every": snapshot_every, "resume_from_held": run == "held"}
     trainer = Trainer(**usual, **own) if run else transformers.Trainer(**usual)
@@ -97,6 +110,7 @@ def begin():
     for run, case in CASES.items():
         expected[run] = losses(build(None, 0, **case | {"save_strategy": "no"}), None)
         assert losses(build(run, 0, [Stop], **case)) == expected[run][:STOP]
+    expected["adafactor"] = losses(build("adafactor", 0, [Stop], **ADAFACTOR))
     Path(f"expected-{RANK}.json").write_text(json.dumps(expected))
 
     # While the first launch is open, nothing commits its snapshot. It ends as a crashed job does.
@@ -118,6 +132,8 @@ def resume():
         assert losses(trainer := build(run, 1, **case)) == pytest.approx(expected[run], rel=1e-5), run
         assert isinstance(trainer.model.lm_head.weight, DTensor) == (run == "fsdp")
         assert isinstance(trainer.model_wrapped, deepspeed.DeepSpeedEngine) == (run == "zero")
+    resumed = losses(build("adafactor", 1, **ADAFACTOR))
+    assert resumed[:STOP] == expected["adafactor"] and len(resumed) == END
     with pytest.raises(InvalidInputError, match="overwrite"):  # A job that forgets to resume replaces nothing.
         build("best", 1).train()
 

@@ -129,6 +129,8 @@ class Trainer(transformers.Trainer):
             return Checkpointer(store, run, **options)
         import shardline.deepspeed
 
+        if self.args.optim == "adafactor" and not isinstance(patterns := options.get("may_differ", ()), str):
+            options["may_differ"] = [*patterns, "engine.optimizer"]  # Each step finds a partition's norm anew.
         return shardline.deepspeed.Checkpointer(store, run, **options)
 
     def _objects(self) -> dict[str, Any]:
