@@ -52,4 +52,4 @@ botocore reads them. We did not hand its session to obstore, as obstore's own he
 
 ## The servers and machines of the tests
 
-Azurite and SeaweedFS's S3 server pass the contract of `Objects` and the main job. SeaweedFS needs 20 s for twelve rivals at one name, since each waits for a lock. `make machines` runs the main job on NFS and on aarch64. psutil's look at the interfaces failed under the emulator, as it also asks for the link's speed, so we now ask only whether each is up.
+Azurite and SeaweedFS's S3 server pass the contract of `Objects` and the main job. SeaweedFS needs 20 s for twelve rivals at one name, since each waits for a lock. `make machines` runs the main job on NFS and on aarch64. It takes six minutes on three cores. psutil's look at the interfaces is stubbed on aarch64, since the emulator lacks one of its calls. We tried an `ioctl` of our own in its place, and took it out again, since no user runs there.

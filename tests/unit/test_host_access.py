@@ -67,11 +67,6 @@ def test_a_link_local_address_is_the_last_resort(monkeypatch, interfaces, chosen
     monkeypatch.setattr(
         psutil, "net_if_addrs", lambda: {name: [*map(entry, each)] for name, each in interfaces.items()}
     )
-    monkeypatch.setattr(network, "_is_up", bool)
+    monkeypatch.setattr(psutil, "net_if_stats", lambda: dict.fromkeys(interfaces, SimpleNamespace(isup=True)))
     monkeypatch.setattr(network, "_default_routes", lambda: ["v4if0", "eth0"])
     assert network.own_address() == chosen
-
-
-def test_the_interfaces_that_are_up_are_those_that_psutil_finds():
-    expected = {name: stats.isup for name, stats in psutil.net_if_stats().items()} | {"absent": False}
-    assert {name: network._is_up(name) for name in expected} == expected

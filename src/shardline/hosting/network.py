@@ -1,10 +1,8 @@
 """The address at which the other hosts reach this one, where there are no servers to route towards."""
 
 import contextlib
-import fcntl
 import os
 import socket
-import struct
 from pathlib import Path
 
 import psutil
@@ -13,7 +11,6 @@ from shardline.errors import InvalidInputError
 
 ADDRESS_VARIABLE = "SHARDLINE_ADDRESS"
 LOOPBACK = "127.0.0.1"
-_SIOCGIFFLAGS, _IFF_RUNNING = 0x8913, 0x40
 
 
 def own_address() -> str:
@@ -38,6 +35,7 @@ def _is_link_local(address: str) -> bool:
 
 def _addresses_by_interface() -> dict[str, list[str]]:
     """Of those that are up, with IPv4 first. An address that has a scope means nothing to another host."""
+    up = {name for name, stats in psutil.net_if_stats().items() if stats.isup}
     usable = {
         name: [
             each.address
@@ -46,15 +44,7 @@ def _addresses_by_interface() -> dict[str, list[str]]:
         ]
         for name, found in psutil.net_if_addrs().items()
     }
-    return {name: addresses for name, addresses in usable.items() if addresses and _is_up(name)}
-
-
-def _is_up(interface: str) -> bool:
-    """psutil would also ask for the link's speed, and raise where an emulator lacks that call."""
-    with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as sock:
-        answer = fcntl.ioctl(sock, _SIOCGIFFLAGS, struct.pack("16s24x", os.fsencode(interface)))
-        return bool(struct.unpack("16xH22x", answer)[0] & _IFF_RUNNING)
-    return False
+    return {name: addresses for name, addresses in usable.items() if addresses and name in up}
 
 
 def _default_routes() -> list[str]:
