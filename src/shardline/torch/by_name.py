@@ -21,7 +21,7 @@ import torch
 
 from shardline.torch.modules import parameter_names
 from shardline.torch.optimizers import numbers_of
-from shardline.torch.tensors import identity_of, parts_of
+from shardline.torch.tensors import extent_of, parts_of
 
 UNNAMED = "#"
 """Begins the name that is made up for a parameter which the state does not have."""
@@ -43,8 +43,8 @@ def name_groups(
     """Look up each group's parameters among `tensors`. Those that share memory get only their own names, or none."""
     known = defaultdict(list)
     for name in sorted(tensors):
-        known[identity_of(tensors[name])].append(name)
-    found = [[[] if each is None else known[identity_of(each)] for each in group] for group in groups]
+        known[extent_of(tensors[name])].append(name)
+    found = [[[] if each is None else known[extent_of(each)] for each in group] for group in groups]
     holders = defaultdict[str, set[int]](set)
     for parameter, all_names in zip(chain(*groups), chain(*found), strict=True):
         if all_names:
@@ -82,6 +82,9 @@ class Naming:
         self._entries = list(tensors)
         self._groups = name_groups(self._parameters, tensors, objects)
         self._names = [names[0] for group in self._groups for names in group.names]
+        named = zip(self._names, chain.from_iterable(self._parameters), strict=True)
+        self.unsaved = {name: each for name, each in named if name not in tensors and not name.startswith(UNNAMED)}
+        """The parameters that their modules save in another form, such as a view for each expert."""
         self._has_names = not all(name.startswith(UNNAMED) for name in self._names)
 
     @classmethod
@@ -114,7 +117,7 @@ class Naming:
         # The same names may stand for other tensors now, as when a student and its teacher have changed places.
         for name, parameter in zip(self._names, chain.from_iterable(self._parameters), strict=True):
             entry = tensors.get(name, parameter)
-            if entry is not parameter and identity_of(entry) != identity_of(parameter):
+            if entry is not parameter and extent_of(entry) != extent_of(parameter):
                 return False
         return True
 

@@ -36,7 +36,7 @@ def is_module_state(value: object) -> bool:
 
 
 def is_torch_s(function: Any) -> bool:
-    return str(getattr(getattr(function, "func", function), "__module__", "")).startswith(_OF_TORCH)
+    return _module_of(function).startswith(_OF_TORCH)
 
 
 def unwrapped_state(name: str, module: Module, state: Any) -> Any:
@@ -117,6 +117,17 @@ class ModuleTarget:
         return wrapped
 
     @cached_property
+    def submodules(self) -> dict[str, Module]:
+        """By the prefix of their saved keys."""
+        return {prefix: module for prefix, _, module in self._modules}
+
+    @cached_property
+    def converting(self) -> set[str]:
+        """The prefixes under which loading code may convert keys. Of torch's own, that of `weight_norm` does."""
+        hooks = ((prefix, hook) for prefix, _, module in self._modules for hook in _loading_hooks(module))
+        return self._self_loading | {prefix for prefix, hook in hooks if _module_of(hook).startswith("torch.nn.utils.")}
+
+    @cached_property
     def _modules(self) -> list[tuple[str, str, Module]]:
         return unwrapped_modules(self._module)
 
@@ -126,8 +137,15 @@ class ModuleTarget:
 
 
 def _has_own_loading(module: Module) -> bool:
-    hooks = (getattr(each, "hook", each) for each in module._load_state_dict_pre_hooks.values())
-    return not all(map(is_torch_s, (module.load_state_dict, module._load_from_state_dict, *hooks)))
+    return not all(map(is_torch_s, (module.load_state_dict, module._load_from_state_dict, *_loading_hooks(module))))
+
+
+def _loading_hooks(module: Module) -> list[Any]:
+    return [getattr(each, "hook", each) for each in module._load_state_dict_pre_hooks.values()]
+
+
+def _module_of(function: Any) -> str:
+    return str(getattr(getattr(function, "func", function), "__module__", ""))
 
 
 def _unwrapper(module: Module, paths: Iterable[str]) -> Callable[[str], str]:

@@ -54,6 +54,11 @@ def stand_in_for_fsdp(
     )
 
 
+def groups_of_all_ranks(optimizer: Any) -> list[list[torch.Tensor]] | None:
+    """Return each group's parameters if this stand-in lists only one rank's."""
+    return [group["params"] for group in optimizer._outer.param_groups] if isinstance(optimizer, _Zero) else None
+
+
 class _Zero(Optimizer):
     """Each rank has the state of some whole parameters. At a restore it lists only those, so that it reads no more."""
 
