@@ -135,6 +135,9 @@ Each page records one design decision: the problem, the options that were tried 
 
 - [The stored tree](the-stored-tree.md)
 - [A value that differs goes to its own rank or its own group, or is refused](values-that-differ.md)
+- [Where a PyTorch program gets what its own files give](as-with-pytorch-s-files.md)
+- [What sound memory must cover](what-sound-memory-must-cover.md)
+- [Experts as views, converted names and new parameters](models-that-change.md)
 - [The places of shards](places-of-shards.md)
 - [Values come back as they were, or are refused](values-as-they-were.md)
 - [Keyed values, registered types and low-bit optimizers](keyed-values.md)

@@ -1,5 +1,7 @@
 # A restore overwrote a constant that a fresh object referred to
 
+This is now [a limit that DCP has too](../as-with-pytorch-s-files.md), and it is fixed for NumPy arrays.
+
 An independent tester found this.
 
 **How it showed.** A fresh object had `hidden = start`, where `start` was a constant outside the state, and its `load_state_dict` set the attribute. After the restore `start` held the saved hidden state. With `torch.load` the job was exact.

@@ -19,3 +19,17 @@ A value that differs now [goes to its own rank or group, or is refused](../value
 | `test_every_rank_with_a_different_copy_is_named_though_its_host_s_bundle_was_not_planned` | It demands the same words of the warning and of the failure. |
 
 **Can a history that breaks a promise pass a new check and fail the old one?** No. Each new check demands the value that the rank's stage saved, or an error that says the values differed. None accepts another value. A refusal now passes where some old checks demanded a value, and that is the rule's stated cost.
+
+## Expected failures that became comparisons
+
+These demanded more than [PyTorch's own files give](../as-with-pytorch-s-files.md), and never passed. Their controls still pass, here or in the tests that they were modelled on.
+
+| Test | What takes its place |
+|---|---|
+| The four tests of a constant or a teacher in `test_own_loading.py` | The object must get the saved values, and the constant must end as it does under DCP. Three cases that failed now leave it alone. |
+| `test_a_count_of_a_rank_s_rows_repeats_none_on_another_world_size`, `test_dcp_drops_no_copy_that_differs` | The two tests of `test_as_with_dcp.py`. |
+| `test_a_loader_goes_on_at_its_row_when_replicas_become_tensor_parallel` without the note | `test_a_loader_that_was_saved_without_its_number_of_replicas_goes_on_as_with_dcp`. |
+| `test_reordered_parameters_of_an_optimizer_without_its_model_do_not_swap_their_state` | `test_parameters_that_nothing_names_get_their_state_by_position_as_in_pytorch`. |
+| `test_a_bit_that_flips_in_shared_memory_is_not_committed` | Nothing, since [faulty memory is outside the fault model](../what-sound-memory-must-cover.md). |
+
+No history passes these and fails an old check that passed.

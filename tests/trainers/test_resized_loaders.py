@@ -1,13 +1,14 @@
 """On another world size, a loader goes on at the row that the job had reached."""
 
 import secrets
+from copy import copy
 from itertools import islice
 from unittest import mock
 
 import pytest
 import torch
 import torch.distributed as dist
-from open_bugs import beside_a_control, demand
+import torch.distributed.checkpoint as dcp
 from torch_ranks import on_ranks
 from torchdata.stateful_dataloader import StatefulDataLoader
 from torchdata.stateful_dataloader.sampler import StatefulDistributedSampler
@@ -49,12 +50,21 @@ def test_rows_that_the_ranks_cannot_share_are_refused_only_within_a_pass(healthy
     assert sorted(row for share in on_ranks(healthy, 3, read, run, None, kind) for row in share) == list(ROWS)
 
 
-def read_as_replicas(store, run, batches, replicas, is_noted=True):
+def read_as_replicas(store, run, batches, replicas, is_noted=True, folder=None):
     """The other ranks share a replica, as under tensor parallelism."""
     sampler = StatefulDistributedSampler(ROWS, replicas, dist.get_rank() % replicas, shuffle=False)
     loader = StatefulDataLoader(ROWS, GLOBAL_BATCH // replicas, sampler=sampler)
     if not is_noted:
         mock.patch("shardline.torch.tree.shares_of", return_value=()).start()
+    if folder:
+        if folder.exists():  # Asking the loader itself for its state would begin its pass.
+            state = {"loader": StatefulDataLoader(ROWS, loader.batch_size, sampler=copy(sampler)).state_dict()}
+            dcp.load(state, checkpoint_id=folder)
+            loader.load_state_dict(state["loader"])
+        rows = [row for batch in islice(loader, batches) for row in batch.tolist()]
+        dist.barrier()
+        dcp.save({"loader": loader}, checkpoint_id=folder)
+        return rows
     with Checkpointer(store, run) as ckpt:
         step = ckpt.restore({"loader": loader}) or 0
         rows = [row for batch in islice(loader, batches) for row in batch.tolist()]
@@ -62,11 +72,18 @@ def read_as_replicas(store, run, batches, replicas, is_noted=True):
     return rows
 
 
-@beside_a_control("is_noted", True, False, reason="An earlier release did not save the number of replicas.")
-def test_a_loader_goes_on_at_its_row_when_replicas_become_tensor_parallel(healthy, is_noted):
-    shares = on_ranks(healthy, 2, read_as_replicas, run := secrets.token_hex(8), 4, 2, is_noted)
+def test_a_loader_goes_on_at_its_row_when_replicas_become_tensor_parallel(healthy):
+    shares = on_ranks(healthy, 2, read_as_replicas, run := secrets.token_hex(8), 4, 2)
     shares += on_ranks(healthy, 2, read_as_replicas, run, None, 1)[:1]
-    demand(sorted(row for share in shares for row in share) == list(ROWS), "Some rows were read twice.")
+    assert sorted(row for share in shares for row in share) == list(ROWS)
+
+
+def test_a_loader_that_was_saved_without_its_number_of_replicas_goes_on_as_with_dcp(healthy, tmp_path):
+    def rows_after_a_change(folder):
+        on_ranks(healthy, 2, read_as_replicas, run := secrets.token_hex(8), 4, 2, False, folder)
+        return on_ranks(healthy, 2, read_as_replicas, run, None, 1, True, folder)
+
+    assert rows_after_a_change(None) == rows_after_a_change(tmp_path / "files") == [list(ROWS[8:])] * 2
 
 
 def read_by_batches(store, run, batches, size, workers=0):

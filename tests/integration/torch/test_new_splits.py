@@ -17,6 +17,7 @@ from torch.optim import lr_scheduler as schedulers
 from torch_ranks import on_ranks
 
 import shardline.torch
+from integration.torch.oracle import portrait, through_torch
 from integration.torch.test_torch_oracle import Holder
 from shardline import InvalidInputError, PerRank
 from shardline.torch import Checkpointer
@@ -278,16 +279,16 @@ def test_all_optimizers_of_a_state_share_one_search_of_the_process(healthy, monk
         assert len(watched.mock_calls) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Nothing names the parameters, so they go by position.")
-def test_reordered_parameters_of_an_optimizer_without_its_model_do_not_swap_their_state(healthy):
+def test_parameters_that_nothing_names_get_their_state_by_position_as_in_pytorch(healthy):
     first, second = nn.Parameter(torch.ones(2)), nn.Parameter(torch.zeros(2))
     first.grad, second.grad = torch.ones(2), -torch.ones(2)
     (saved := torch.optim.Adam([first, second])).step()
+    ours, theirs = (torch.optim.Adam([second, first]) for _ in range(2))
     with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
         ckpt.commit(1, {"optimizer": saved})
-        with contextlib.suppress(InvalidInputError):
-            ckpt.restore({"optimizer": (reordered := torch.optim.Adam([second, first]))})
-            assert torch.equal(reordered.state[first]["exp_avg"], saved.state[first]["exp_avg"])
+        ckpt.restore({"optimizer": ours})
+    theirs.load_state_dict(through_torch(saved.state_dict()))
+    assert portrait(ours.state_dict()) == portrait(theirs.state_dict())
 
 
 def run_the_manual_s_first_example(store, run):

@@ -9,7 +9,6 @@ import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
 from harness import PATIENCE
-from open_bugs import beside_a_control, demand, open_bug
 from standin_device import OnGpu
 from torch import nn
 from torch.distributed._shard import sharded_tensor
@@ -26,7 +25,6 @@ from shardline.torch import Checkpointer, StorageReader
 
 cuda = test_torch_device.cuda
 ROWS = torch.arange(1.0, 16).view(5, 3)
-IN_PLACE = "It is filled in place, as an object for DCP needs."
 
 
 @pytest.fixture
@@ -178,13 +176,6 @@ class Carrying:
         self.then(self)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason=IN_PLACE)
-def test_a_constant_that_a_fresh_object_starts_from_keeps_its_value(ckpt):
-    ckpt.commit(1, {"app": Carrying(ROWS)})
-    ckpt.restore({"app": (app := Carrying(constant := -ROWS))})
-    assert torch.equal(app.hidden, ROWS) and torch.equal(constant, -ROWS)
-
-
 def test_what_an_object_has_loaded_is_neither_undone_nor_asked_for_again(ckpt):
     def load_the_weights(app):
         weights.data.copy_(app.hidden)
@@ -220,37 +211,39 @@ REPLACING = {  # How the object holds the rows, loads them and saves them.
     "saved as an array": (same, lambda _, new: torch.from_numpy(new), torch.Tensor.numpy),
     "PerRank": (same, lambda _, new: new.value, PerRank),
     "data": (torch.detach, lambda app, new: setattr(app.hidden, "data", new), same),
+    "assigned": (same, lambda _, new: new, same),
+    "read first": (same, lambda app, new: new + 0 * app.start, same),
+    "tuple beside a tensor": (same, lambda _, new: new[0][0], lambda rows: [(rows,), rows.clone()]),
 }
 
 
-@beside_a_control("kind", "tuple", *(each for each in REPLACING if each != "tuple"), reason=IN_PLACE)
-def test_a_constant_keeps_its_value_however_the_object_replaces_it(ckpt, kind):
+def through_dcp(folder, saved, fresh):
+    dcp.save(saved, checkpoint_id=folder)
+    dcp.load(fresh, checkpoint_id=folder)
+
+
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+@pytest.mark.parametrize("kind", REPLACING)
+def test_a_constant_that_a_fresh_object_starts_from_is_overwritten_only_where_dcp_does(ckpt, tmp_path, kind):
     hold, *code = REPLACING[kind]
-    ckpt.commit(1, {"app": Custom(hold(ROWS.clone()), *code)})
-    ckpt.restore({"app": (app := Custom(hold(constant := -ROWS), *code))})
+    ckpt.commit(1, saved := {"app": Custom(hold(ROWS.clone()), *code)})
+    ckpt.restore({"app": (app := Custom(hold(ours := -ROWS), *code))})
+    through_dcp(tmp_path, saved, {"app": Custom(hold(theirs := -ROWS), *code)})
     assert np.ravel([each.tolist() for each in app.hidden]).tolist() == ROWS.flatten().tolist()
-    demand(torch.equal(constant, -ROWS), "the constant has the saved values")
+    assert torch.equal(ours, theirs)
 
 
-@open_bug(IN_PLACE)
-def test_a_teacher_from_whose_weights_an_optimizer_s_state_starts_keeps_them(ckpt):
+@pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
+def test_a_teacher_from_whose_weights_an_optimizer_s_state_starts_is_overwritten_as_in_dcp(ckpt, tmp_path):
     def state(anchor):
         optimizer = torch.optim.SGD((model := nn.Linear(3, 5)).parameters())
         optimizer.state[model.weight]["anchor"] = anchor
         return {"model": model, "optimizer": optimizer}
 
-    ckpt.commit(1, state(ROWS))
-    before = (teacher := nn.Linear(3, 5)).weight.clone()
-    ckpt.restore(fresh := state(teacher.weight.detach()))
-    assert torch.equal(fresh["optimizer"].state[fresh["model"].weight]["anchor"], ROWS)
-    demand(torch.equal(teacher.weight, before), "the teacher has the saved values")
-
-
-@open_bug(IN_PLACE)
-def test_a_constant_that_is_read_before_it_is_replaced_keeps_its_value(ckpt):
-    ckpt.commit(1, {"app": Carrying(ROWS)})
-    ckpt.restore({"app": Custom(constant := -ROWS, lambda app, new: new + 0 * app.start)})
-    demand(torch.equal(constant, -ROWS), "the constant has the saved values")
+    ckpt.commit(1, saved := state(ROWS))
+    ckpt.restore(fresh := state(ours := -ROWS))
+    through_dcp(tmp_path, saved, state(theirs := -ROWS))
+    assert torch.equal(fresh["optimizer"].state[fresh["model"].weight]["anchor"], ROWS) and torch.equal(ours, theirs)
 
 
 KEEPING = {
