@@ -196,7 +196,7 @@ def add_a_head(store, run, before, after, is_zero):
     take_a_step(saved := state_with(before[dist.get_rank()].split(), is_zero))
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
         ckpt.commit(1, saved)
-        ckpt.restore(state := state_with(after[dist.get_rank()].split(), is_zero), missing="skip")
+        ckpt.restore(state := state_with(after[dist.get_rank()].split(), is_zero), missing="skip", broadcast=is_zero)
     return [group["lr"] for group in state["optimizer"].param_groups], take_a_step(state)
 
 
