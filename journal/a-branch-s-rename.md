@@ -26,4 +26,4 @@ The second rule is a net under the first: a rank that asks for tensors, and woul
 
 A distillation that restores its teacher but never saves it has a checkpoint without the new name, so its restart is renamed. That call is the same as one that makes the last student the next teacher. It should read its teacher through a Checkpointer of the parent.
 
-One older test skipped the only tensor of its state to see that the value stays. It now has a second tensor, and asserts the same.
+One older test skipped the only tensor of its state to see that the value stays. It now has a second tensor, and asserts the same. Another restored only a new array, and now expects the error.

@@ -118,7 +118,9 @@ def test_a_lenient_restore_fills_what_it_can_and_reports_the_rest(saved: Job) ->
         assert np.array_equal(state["ema"]["w"], -WEIGHTS)
         assert ckpt.last_restore and ckpt.last_restore.missing == ("new", "newer", "seed")
         assert ckpt.last_restore.unexpected == ("model.count", "model.w", "rng")
-        assert ckpt.restore({"only_new": np.ones(2)}, missing="skip") == 7
+        assert ckpt.restore({"only_new": 2}, missing="skip") == 7
+        with pytest.raises(NotFoundError, match="none of the tensors"):
+            ckpt.restore({"only_new": np.ones(2)}, missing="skip")
 
     saved.each(restore)
 
