@@ -1,0 +1,51 @@
+"""Says why the chooser and the leader differ about one restore."""
+
+from simulation.census.chooser import Wait
+from simulation.census.shadow import shadowed
+from simulation.scenario import simulate
+
+SAME, UNEXPLAINED = "the same step", "unexplained"
+WRONG = "goes behind a held snapshot in silence", "takes a step that has failed"
+
+
+def compare(aftermath, seed):
+    with shadowed() as comparisons:
+        simulate(seed, aftermath)
+    return [(seed, kind_of(each), each) for each in comparisons]
+
+
+def kind_of(each):
+    first, leaders = each.first or (0, 0), each.leaders or (0, 0)
+    if each.is_failed:
+        return WRONG[1]
+    if each.first_at and each.held and first < each.held and not (each.gives_up or _leaves_it_running(each)):
+        return WRONG[0]
+    if each.first_at and first == leaders:
+        return SAME
+    if each.last == each.leaders:
+        return "sooner, and the run then went on" if first < leaders else "sooner, and that step was then lost"
+    if isinstance(each.last, Wait):
+        if each.leader_waited >= each.waited + 1:
+            return "still waits, where the leader has counted earlier restarts' time"
+        if any(_has_no_witness(launch) for launch in each.last_launches):
+            return "still waits, since the record does not say who mirrors whom"
+        return UNEXPLAINED
+    last = each.last or (0, 0)
+    if last < leaders and any(launch.is_running and launch.epoch == leaders[0] for launch in each.last_launches):
+        return "earlier, since a live job's hosts have yet to hear an outcome"
+    if last > leaders and not any(part.has_outcome for part in _parts_of(last, each.last_launches)):
+        return "later, since the leader passes over a complete snapshot that is not held"
+    return UNEXPLAINED
+
+
+def _leaves_it_running(each):
+    return each.want != "held" and any(launch.is_running for launch in each.launches if launch.epoch == each.held[0])
+
+
+def _has_no_witness(launch):
+    return not any(answer.remembers for answer in launch.answers.values())
+
+
+def _parts_of(name, launches):
+    answers = (answer for launch in launches if launch.epoch == name[0] for answer in launch.answers.values())
+    return [part for answer in answers for part in answer.parts if part.step == name[1]]
