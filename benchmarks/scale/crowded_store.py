@@ -85,7 +85,7 @@ class Copies:
 
     def _pack_manifest(self, save: SaveId) -> bytes:
         old = self.original.manifest
-        return pack_manifest(Manifest(_salted(old.segments, save), old.index, old.keepers, old.timeline))
+        return pack_manifest(msgspec.structs.replace(old, segments=_salted(old.segments, save)))
 
 
 @cache

@@ -1,7 +1,7 @@
 /* Counts the NaNs and infinities among floating-point items, and finds the largest and the sum of the other squares.
  *
  * Each piece first goes through a loop that the compiler can vectorize, and that is right only for ordinary numbers.
- * Its largest magnitude shows whether they were. If not, the piece is read again item by item.
+ * Its largest magnitude shows whether they were. If not, the piece is read again without them, or else item by item.
  * measure.py fills in the structs, and journal/the-last-sound-step.md has the speeds. */
 
 #include "measure.h"
@@ -195,20 +195,39 @@ INLINE int64_t scan_narrow(const Format *format, int bytes, const uint8_t *items
     return format->nan >= 0 && memchr(items, format->nan, count) ? INT64_MAX : highest;
 }
 
+#define CLEAN(Bits, Word) \
+    { \
+        Word mask = format->mask, largest = format->largest, infinity = format->infinity, nan = format->nan; \
+        int32_t odd = 0, infinite = 0; \
+        for (int64_t i = 0; i < count; i++) { \
+            Word bits = ((const Bits *)items)[i], is_odd = ((bits & mask) > largest) | (bits == nan); \
+            odd += is_odd, infinite += (bits & mask) == infinity, ((Bits *)clean)[i] = bits & (is_odd - 1); \
+        } \
+        found->nans += odd - infinite, found->infinities += infinite; \
+    }
+
+/* Count the items that are not finite, and copy all with zeros in their place. */
+INLINE void take_odd_ones(const Format *format, const uint8_t *restrict items, int64_t count, uint8_t *restrict clean, Found *found) {
+    if (format->bytes == 1) CLEAN(uint8_t, int32_t)
+    else if (format->bytes == 2) CLEAN(Bits16, int32_t)
+    else if (format->bytes == 4) CLEAN(Bits32, int32_t)
+    else CLEAN(Bits64, int64_t)
+}
+
 /* Return 0, and add nothing, unless the items are ordinary. */
 INLINE int measure_quickly(Meter *meter, const Format *format, const uint8_t *items, int64_t count, Found *found) {
     int64_t highest;
     double sum;
-    if (format->parts > 1 || format->is_swapped || format->has_nibbles || !format->mantissa_bits) return 0;
     if (format->bias == 127)
         for (;;) {
             float scale = as_float((254 - meter->exponent) << 23);
             highest = format->bytes == 4 ? scan_float32((const Bits32 *)items, count, scale, &sum)
+                      : scale == 1       ? scan_bfloat16((const Bits32 *)items, count, 1, &sum)
                                          : scan_bfloat16((const Bits32 *)items, count, scale, &sum);
             int64_t exponent = highest >> format->mantissa_bits, off = exponent - meter->exponent;
             sum /= (double)scale * scale;
             if (!highest || highest > format->largest || (off >= -WINDOW && off <= WINDOW)) break;
-            meter->exponent = exponent < 253 ? exponent : 253;
+            meter->exponent = exponent >= 127 - WINDOW && exponent <= 127 + WINDOW ? 127 : exponent < 253 ? exponent : 253;
         }
     else if (format->bytes == 8) {
         highest = scan_float64((const Bits64 *)items, count, &sum);
@@ -222,9 +241,16 @@ INLINE int measure_quickly(Meter *meter, const Format *format, const uint8_t *it
 }
 
 INLINE void measure_items(Meter *meter, const Format *format, const uint8_t *items, int64_t count, Found *found) {
+    uint8_t clean[8 * PIECE_ITEMS];
+    int is_usual = format->parts == 1 && !format->is_swapped && !format->has_nibbles && format->mantissa_bits;
     for (int64_t piece; count; items += piece * format->bytes * format->parts, count -= piece) {
         piece = count < 2 * LANES ? count : count < PIECE_ITEMS ? count - count % (2 * LANES) : PIECE_ITEMS;
-        if (piece < 2 * LANES || !measure_quickly(meter, format, items, piece, found)) measure_each(format, items, piece, found);
+        if (piece < 2 * LANES || !is_usual)
+            measure_each(format, items, piece, found);
+        else if (!measure_quickly(meter, format, items, piece, found)) {
+            take_odd_ones(format, items, piece, clean, found);
+            if (!measure_quickly(meter, format, clean, piece, found)) measure_each(format, clean, piece, found);
+        }
     }
 }
 

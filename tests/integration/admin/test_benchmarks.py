@@ -68,6 +68,7 @@ RUNS = {
         "--hosts 2 --mib 4 --runs 1", "of the hosts' links", "dense_restore", judges_speed=True, has_own_network=True
     ),
     "speed.device_restore": Tiny("--device cpu --gb 0.002 --repeats 1", "DCP .* GB/s", "device_restore"),
+    "speed.figures": Tiny("--size 1MB --repeats 1", "diverged"),
     "speed.first_commit": Tiny("--repeats 1", "after the coordinator's agent is killed", "first_commit"),
     "speed.hardware": Tiny(f"commit {JOB}", '"node_cpu_seconds_per_gb"', "hardware"),
     "speed.mirror": Tiny("--size 8MiB --mirrors 3", r"\d missed", "mirror", judges_speed=True),
