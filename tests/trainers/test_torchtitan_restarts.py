@@ -145,11 +145,17 @@ def spoil_the_gradient_of_step_5() -> None:
     Trainer.forward_backward_step = forward_backward_step
 
 
-def test_a_restart_passes_over_a_snapshot_with_nan_weights(healthy: Cluster, tmp_path: Path) -> None:
-    chosen = *TEXT, *use(healthy, run := secrets.token_hex(8), snapshot_interval=5), "--metrics.log_freq", 3
+@pytest.mark.parametrize("from_held", [False, True])
+def test_a_restart_passes_over_a_snapshot_with_nan_weights(healthy: Cluster, tmp_path: Path, from_held: bool) -> None:
+    chosen = (
+        *TEXT,
+        *use(healthy, run := secrets.token_hex(8), snapshot_interval=5, resume_from_held=from_held),
+        "--metrics.log_freq",
+        3,
+    )
     first = Job(tmp_path / "first", 2, chosen, setup=spoil_the_gradient_of_step_5).finish(fails=True)
     restart = Job(tmp_path / "restart", 2, chosen).finish()
-    assert "step 5 has NaN weights" in restart.log
+    assert "step 5 has NaNs, so step" in restart.log
     assert restart.digests[4] == first.digests[4] and healthy.steps(run)[-1] == 9
 
 

@@ -145,9 +145,11 @@ class CheckpointManager(stock.CheckpointManager):
         if is_own:
             self._refuse_to_count_anew(saved.step)
         self._restore(self.checkpointer, saved, model_only=saved.step == 0, rewind=rewind)
-        while step == -1 and (earlier := self._before_diverged_snapshot(saved.step)):
-            logger.warning(f"The snapshot of step {saved.step} has NaN weights, so step {earlier.step} is restored.")
-            self._restore(self.checkpointer, saved := earlier, model_only=False)
+        while step == -1 and (earlier := self._before_diverged_snapshot(saved)):
+            logger.warning(f"The snapshot of step {saved.step} has NaNs, so step {earlier.step} is restored.")
+            # Without the rewind, the store would refuse to let the job go on once a few such snapshots have come.
+            rewind = bool(earlier.figures) and not self.load_only
+            self._restore(self.checkpointer, saved := earlier, model_only=False, rewind=rewind)
         # The job that committed the last step may have died before its final weights were whole, and no save follows.
         if saved.step == self._last_step() and not self.load_only:
             self._write_final_weights(saved.step, unless_whole=True)
@@ -170,26 +172,36 @@ class CheckpointManager(stock.CheckpointManager):
                 f"checkpoint.initial_load_path set to {self._store}/{config.run} and initial_load_model_only off."
             )
 
-    def _before_diverged_snapshot(self, step: int) -> Description | None:
-        """If the restored step is a snapshot with NaN weights, return the commit before it. All ranks call this.
+    def _before_diverged_snapshot(self, saved: Description) -> Description | None:
+        """If the restored step is a snapshot with NaNs, return the newest sound step. All ranks call this.
 
         torchtitan checks its loss only when it logs. That stops it before its next save, but not before a snapshot.
         Step 0 will not do, since only its model is loaded, and the rest of the state would stay the snapshot's.
         """
+        step, ckpt = saved.step, self.checkpointer
         if not self._config.snapshot_interval or step % self._config.interval == 0 or step == self._last_step():
             return None
+        # The store knows nothing of the values in a snapshot that is only held, or in a step of an older release.
+        if saved.is_sound and (saved.figures or not any(_of_all_ranks(self._has_nan_weights()))):
+            return None
+        with contextlib.suppress(NotFoundError):
+            sound = ckpt.describe("sound")
+            if (
+                sound and sound.step == step and sound.figures
+            ):  # It has been committed since, and `may_be_nan` names them.
+                return None
+            if sound and sound.step == step:
+                sound = ckpt.describe(_of_all_ranks(max((each for each in ckpt.steps() if each < step), default=0))[0])
+            if sound and sound.step != 0:
+                return sound
+        raise InvalidInputError(
+            f"The snapshot of step {step} has NaNs, and run {self._config.run!r} has no earlier step to resume from. "
+            "Choose another `run` to begin again, or set checkpoint.load_step to load a step as it is."
+        )
+
+    def _has_nan_weights(self) -> bool:
         weights = (each for part in self.states[MODEL].model for each in part.parameters())
-        has_nan = any((each.to_local() if isinstance(each, DTensor) else each).isnan().any() for each in weights)
-        earlier = [each for each in self.checkpointer.steps() if 0 < each < step][-1:] if has_nan else None
-        choices = [earlier] * self.checkpointer.world_size
-        if dist.is_initialized():
-            dist.all_gather_object(choices, earlier)
-        if [] in choices:
-            raise InvalidInputError(
-                f"The snapshot of step {step} has NaN weights, and run {self._config.run!r} has no earlier step to "
-                "resume from. Choose another `run` to begin again, or set checkpoint.load_step to load a step as it is."
-            )
-        return next((self.checkpointer.describe(choice[0]) for choice in choices if choice), None)
+        return any((each.to_local() if isinstance(each, DTensor) else each).isnan().any() for each in weights)
 
     def _last_step(self) -> int | None:
         try:
@@ -339,6 +351,13 @@ class CheckpointManager(stock.CheckpointManager):
     def _close(self) -> None:
         if self._checkpointer:  # torchtitan also closes a manager whose constructor has raised.
             self._checkpointer.close()
+
+
+def _of_all_ranks(own: int) -> list[int]:
+    gathered = [own] * (dist.get_world_size() if dist.is_initialized() else 1)
+    if dist.is_initialized():
+        dist.all_gather_object(gathered, own)
+    return gathered
 
 
 def _run_named_by(path: str, store: str) -> re.Match[str] | None:
