@@ -3,10 +3,10 @@
 import pytest
 
 from shardline.coordinator.records import retention, rules
-from shardline.coordinator.records.soundness import newest_sound
 from shardline.errors import RefusedError
 from shardline.format.records import Attempt, Checkpoint, NaNs, RetentionChange, Run, SaveOutcome
 from shardline.format.segments import Segment
+from shardline.format.soundness import newest_sound
 from shardline.worker.soundness import FirstNaN
 
 

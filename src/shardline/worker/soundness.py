@@ -1,7 +1,8 @@
 """What a rank tells its program of NaNs."""
 
 from shardline.errors import NotFoundError
-from shardline.format.records import Pin, SaveOutcome, why_none_is_sound
+from shardline.format.records import Pin, SaveOutcome
+from shardline.format.soundness import why_none_is_sound
 from shardline.worker.logs import log
 
 _ADVICE = (

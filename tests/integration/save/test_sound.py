@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from commands import shardline, shardline_json
 from figures import assert_figures_of, odd_values
-from harness import split
+from harness import eventually, outcome_of, split
 from hypothesis import given, settings
 from layouts import cases
 
@@ -115,6 +115,32 @@ def test_the_verbs_mark_a_step_with_nans_and_go_back_and_a_copy_keeps_the_figure
     assert (ours.nans, ours.tensors) == (theirs.nans, theirs.tensors)
     assert "10 steps before its latest, 20" in shardline(hosted_folder, "rewind", run, "sound")
     assert hosted_folder.steps(run) == [20, 10]
+
+
+def test_an_archive_gets_the_sound_step_that_fell_between_its_copies_and_keeps_it(hosted_folder, run, tmp_path):
+    archive = Admin(path := tmp_path / "archive")
+    with hosted_folder.launch(run, 2, keep_last=1, archive=path) as job:
+        diverge(job, [1], since=4)
+        eventually(lambda: archive.checkpoints())
+        diverge(job, [2, 3, 4, 5], since=4)
+    assert archive.find(run, "sound").step == 3
+    for step, since, expected in (6, 4, [3, 6]), (7, 9, [7]):
+        with hosted_folder.launch(run, 1, archive=path) as job:
+            diverge(job, [step], since)
+        assert [each.step for each in archive.checkpoints()] == expected
+
+
+def test_a_partner_takes_the_figures_of_a_lost_hosts_part(cluster, run):
+    job = cluster.launch(run, 2, may_be_nan=["other"])
+    states = [state_of(5, rank, 2, has_nan=True) for rank in range(2)]
+    states[1]["other"] = np.array([np.nan])
+    assert outcome_of(job.each(lambda ckpt: ckpt.snapshot(5, states[ckpt.rank]))).status == "held"
+    with cluster.frozen(cluster.agent("host-1")):
+        Admin(cluster.store).flush(run)
+    shown = Admin(cluster.store).describe(run)
+    assert shown.nans.names == ("w",)
+    assert_figures_of(np.vstack([each["w"].data for each in states]), shown.tensors[-1].figures)
+    job.close()
 
 
 def test_an_import_has_figures(hosted_folder, run, tmp_path):

@@ -155,7 +155,9 @@ class Archiving:
         kept = set(run.kept_steps).difference(run.periodic_steps)
         spared = set(run.spared_steps) if self._is_awaited else None  # one rank may spare while another closes
         if self._latest and (occasion := (self._archived, kept, spared, self._is_asked)) != self._occasion:
-            has_work = run.kept_steps or run.spared_steps or self._is_asked
+            has_work = (
+                run.kept_steps or run.spared_steps or self._is_asked or any(each.nans for each in run.checkpoints[-1:])
+            )
             self._occasion, self._earlier = occasion, clock.new_id() | 1 if has_work else 0
             self._earlier_trouble = ""
 
