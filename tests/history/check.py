@@ -11,7 +11,7 @@ from collections.abc import Iterator, Sequence
 from itertools import takewhile
 from math import inf, sqrt
 
-from history import check_describe, check_slips, check_snapshots, record
+from history import check_describe, check_slips, check_snapshots, check_sound, record
 from history.excuses import CATALOG_FAULTS, Excuses
 from history.model import FENCED, REFUSALS, Change, Model, Restore, Save, Violation
 from history.record import DRILL, PIN_SECONDS, SLIPS, SNAP, STALL_LIMIT, WARM, Entry, Launch
@@ -42,7 +42,11 @@ def check(history: Sequence[Entry]) -> list[Violation]:
 
 def check_and_count_excuses(history: Sequence[Entry]) -> tuple[list[Violation], Excuses]:
     judge = _Judge(history)
-    others = (each for rules in (check_slips, check_snapshots, check_describe) for each in rules.violations(judge))
+    others = (
+        each
+        for rules in (check_slips, check_snapshots, check_describe, check_sound)
+        for each in rules.violations(judge)
+    )
     return [*judge.violations(), *others], judge.excuses
 
 
@@ -97,6 +101,7 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
     """The warm runs, slips, drills and snapshots are counted apart, so that they cannot make up for the others."""
     model = Model(history)
     counts = check_slips.figures(model) + check_snapshots.figures(model) + check_describe.figures(model)
+    counts += check_sound.figures(model)
     decided, overlapped, restored, in_force = set(), set(), Counter[tuple[int, int]](), 0
     launches = {each.number: each for each in history if isinstance(each, Launch)}
     being_written: set[str] = set()
@@ -231,7 +236,7 @@ class _Judge(Model):
         earlier = [each for each in candidates if each.known < restore.began]
         for answer in firsts.values():
             if answer.step is None:
-                for save in reversed(earlier):
+                for save in () if restore.is_sound else reversed(earlier):
                     if asked is None or not self.may_be_retired(save, answer.at):
                         yield Violation("kept", f"{restore} found nothing, though {save} was committed")
                         break
@@ -284,7 +289,7 @@ class _Judge(Model):
         earlier = [each for each in reversed(self.changes_of(run)) if each.known < restore.began]
         again = (each for each in earlier if isinstance(each, Save) and each.step == got.step)
         replacement = next((each for each in again if self.precedes(got, each)), None)
-        if replacement or restore.launch.restores[restore.number] is not None:
+        if replacement or restore.is_sound or restore.launch.restores[restore.number] is not None:
             return replacement
         rewinds = (each for each in self.rewinds_of[run] if each.step == got.step and each.possible < at)
         causes: list[Change] = [got, *(each for each in rewinds if not self.precedes(each, got))]

@@ -51,6 +51,10 @@ class Save:
         return any(call.is_snapshot for call in self.calls.values())
 
     @property
+    def has_nan(self) -> bool:
+        return self.step in self.launch.nan_steps
+
+    @property
     def over(self) -> float:
         """The latest that it can have committed."""
         return self.known
@@ -140,6 +144,10 @@ class Restore:
     def is_held(self) -> bool:
         """Whether it has asked for "held", so that what it gets need not be committed."""
         return self.number in self.launch.held
+
+    @property
+    def is_sound(self) -> bool:
+        return self.number in self.launch.sound
 
     def __str__(self) -> str:
         return f"restore {self.number} of launch {self.launch.number}"

@@ -96,6 +96,9 @@ BUGS = {
     "no-fresh-start-guard": Bug("fresh", "format/resuming.py", {"    if any(not": "    if not points or any(not"}),
     "any-restore-will-do": Bug("fresh", "format/resuming.py", {"each.step <= step": "True"}),
     "stale-job-takes-over": Bug("fresh", "coordinator/records/rules/rewinds.py", {"commits >= STALE_COMMITS or": ""}),
+    "sound-step-retired": Bug(
+        "sound", "coordinator/records/retention.py", {"run.checkpoints[-1].nans and": "False and"}
+    ),
     "retention-of-each-launch": Bug(
         "kept", "coordinator/records/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}
     ),

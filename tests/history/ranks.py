@@ -12,12 +12,14 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
+import numpy as np
+
 from history import record
 from history.content import State
 from history.meddling import Meddler, die, rot_arena
 from history.record import SAVE_DEADLINE, STALL_LIMIT, WARM, Copying, Launch, Line, sort_of
 from history.workload import RUNS
-from shardline import Checkpointer, NotFoundError, Save
+from shardline import Checkpointer, NotFoundError, Save, Shard
 
 TICK_SECONDS = 0.05
 FAILURES_BORNE = 3
@@ -109,7 +111,7 @@ class Rank:
             time.sleep(self._alone.uniform(0, 1.5))
         self._note(record.Restoring(*self._me, number, self._describes_before(number)))
         is_described, self._warnings.last = False, ""
-        asked = "held" if number in self._launch.held else step
+        asked = "held" if number in self._launch.held else "sound" if number in self._launch.sound else step
         try:
             if self._describes_before(number):
                 self._describe(ckpt, number, asked)
@@ -117,7 +119,7 @@ class Rank:
                 time.sleep(0 if self._launch.saves else self._alone.uniform(0, 1))  # for commits and retention
             found = ckpt.restore(state.tree, asked, rewind=number == self._launch.rewind, **state.options)
         except Exception as error:
-            if step is None or is_described or not isinstance(error, NotFoundError):
+            if asked in (None, "held") or is_described or not isinstance(error, NotFoundError):
                 self._raised(number, error)
                 return False
             found = None
@@ -128,7 +130,7 @@ class Rank:
     def _describes_before(self, number: int) -> bool:
         """A rewind chooses its checkpoint anew, and so does a restore after snapshots, so those go without."""
         launch = self._launch
-        if number == launch.rewind or (number and launch.saves and launch.run.endswith(record.SNAP)):
+        if number in (launch.rewind, *launch.sound) or (number and launch.saves and launch.run.endswith(record.SNAP)):
             return False
         return launch.aim.startswith("describe") or random.Random(f"{launch.seed} {number}").random() < 0.3
 
@@ -159,11 +161,16 @@ class Rank:
         self._note(record.Saving(*self._me, step, busy=not all(map(status_of, earlier))))
         began = self._stopwatch.seconds
         with self._refusable(step, earlier):
-            save = ckpt.save(step, state.tree)
+            save = ckpt.save(step, state.tree | self._gauge(step))
         seconds, busy = self._stopwatch.seconds - began, not all(map(status_of, earlier))
         state.erase()  # training goes on, and must not reach into the save
         self._note(record.Returned(*self._me, step, seconds, busy, status_of(save)))
         return save
+
+    def _gauge(self, step: int) -> dict[str, Shard]:
+        size = len(self._launch.hosts)
+        value = np.nan if step in self._launch.nan_steps and self._rank == size - 1 else 1.0
+        return {"gauge": Shard(np.array([value]), (size,), (self._rank,))} if self._launch.nan_steps else {}
 
     def _time_staging(self, save: Save, began: float, call_seconds: float, meddler: Meddler) -> float:
         """A busy conductor may hold up this rank past the limit, and the meddler its copy. That excess is left out."""

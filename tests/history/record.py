@@ -90,6 +90,10 @@ class Launch(Event):
     """The name of a floor that the store has yet to meet, if this launch was chosen to bring about its case."""
     held: list[int] = msgspec.field(default_factory=list)
     """The numbers of the restores that ask for "held". Their entries in `restores` are None."""
+    sound: list[int] = msgspec.field(default_factory=list)
+    """Likewise, those that ask for "sound"."""
+    nan_steps: list[int] = msgspec.field(default_factory=list)
+    """The saves in which the last rank has a NaN."""
 
     @property
     def is_read_only(self) -> bool:

@@ -500,7 +500,7 @@ def test_a_planted_bug_is_caught(tmp_path: Path, bug: str) -> None:
         *("restart-does-not-wait", "held-without-a-mirror", "restore-discards-snapshots"),
         *("save-skipped-for-a-snapshot", "held-is-saved"),
         *("restore-ignores-describe", "describe-discards-snapshots", "missing-step-discards-snapshots"),
-        *("bundle-out-of-order", "cast-not-copied", "two-steps-from-memory"),
+        *("bundle-out-of-order", "cast-not-copied", "two-steps-from-memory", "sound-step-retired"),
     ],
 )
 def test_a_bug_that_takes_long_to_catch_can_still_be_planted(tmp_path: Path, bug: str) -> None:

@@ -46,6 +46,9 @@ RUNS[f"fresh{DRILL}"] = RUNS[f"fresh{DRILL}"]._replace(keep_last=4)  # so that i
 # Two tries at one step differ in their copies too. The store's comparison of copies would hide that it blends them.
 RUNS[f"rollback{DRILL}"] = RUNS[f"rollback{DRILL}"]._replace(may_differ=("*",))
 
+_DIVERGING = "brief", "busy"
+"""Some of their saves have a NaN, and their readers end by asking for "sound"."""
+
 _WRITERS: dict[str, list[Program]] = {
     ROLLED_BACK: ["resumes", "rolls back", "saves copies that differ", "reads no outcome"],
     RESTARTED: ["resumes", "starts afresh"],
@@ -128,7 +131,15 @@ def draw_launch(
     restores = [draw.choice([None, draw.choice(recent_steps or [1])]) for _ in range(3)]
     first, count = draw.randrange(1, 20), draw.choice(RUNS[run].saves) if writes else 0
     saves = list(range(first, first + count))
-    return Launch(number, run, ranks, RUNS[run].keep_last, [None] if writes else restores, saves, draw.getrandbits(32))
+    launch = Launch(
+        number, run, ranks, RUNS[run].keep_last, [None] if writes else restores, saves, draw.getrandbits(32)
+    )
+    if run in _DIVERGING and writes:
+        own = random.Random(f"{launch.seed} NaNs")
+        launch.nan_steps = saves[own.randrange(6) :][: own.choice([0, 2, 40, 40])]
+    elif run in _DIVERGING:
+        launch.restores, launch.sound = [*restores, None], [len(restores)]
+    return launch
 
 
 def draw_snapshots(draw: random.Random, number: int, run: str, hosts: Sequence[str], turn: int, aim: str) -> Launch:

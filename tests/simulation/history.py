@@ -17,6 +17,8 @@ from shardline import Shard
 from shardline.format.records import Attempt, Held, Status
 
 _POSITION_BITS = 24
+SOUND = -2
+"""Stands for the step of a restore or a rewind that has asked for "sound", until the store has chosen one."""
 
 
 @dataclass(eq=False)
@@ -84,6 +86,7 @@ class Version:
     step: int
     number: int
     calls: list[SaveCall] = field(default_factory=list)
+    has_nan: bool = False
 
     def __str__(self) -> str:
         return f"step {self.step} of {self.launch} after {self.restores} restores"
@@ -194,7 +197,7 @@ class History:
     def note_rewind(self, launch: Launch, number: int, step: int, now: float) -> Rewind:
         """Record that a rank asks for a rewind, unless another rank has asked for the same one."""
         for rewind in self.rewinds:
-            if (rewind.launch, rewind.number, rewind.step) == (launch, number, step):
+            if (rewind.launch, rewind.number) == (launch, number) and step in (rewind.step, SOUND):
                 return rewind
         self.rewinds.append(Rewind(launch.run, step, launch, now, number=number))
         return self.rewinds[-1]
@@ -282,7 +285,7 @@ def _check_freshness(restore: Restore, asked: float, writes: list[_Write]) -> It
         causes += [
             call.heard for call in version.calls if call.is_snapshot and call.status not in ("failed", "skipped")
         ]
-    for later in writes:
+    for later in (each for each in writes if each.step != SOUND):  # such a rewind has found the run empty
         if later.what is not version and later.latest < asked and all(cause < later.earliest for cause in causes):
             yield "stale restore", f"restore {restore.number} of {restore.launch} got {version}, not {later.what}"
 

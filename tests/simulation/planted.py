@@ -37,6 +37,8 @@ BUGS = {
         "unsafe commit", "coordinator/nodes/registry.py", {"if job.done() and node.up": "if node.up"}
     ),
     "kept-steps-retired": Bug("retention", "coordinator/records/retention.py", {"set(run.kept_steps)": "set[int]()"}),
+    "sound-step-retired": planted.BUGS["sound-step-retired"],
+    "sound-is-the-oldest": Bug("sound", "format/soundness.py", {"return max(": "return min("}),
     "nodes-told-first": Bug(
         "wrong deletion|false catalog loss",
         "coordinator/records/store.py",

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import Counter
 from dataclasses import dataclass, field
+from random import Random
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -15,7 +16,7 @@ from shardline.runtime.tasks import Notifier
 from shardline.worker.save.continuity import ProcessMemory
 from shardline.worker.save.outcome import Save
 from simulation.cluster import Cluster
-from simulation.history import History, Launch, Restore, SaveCall, Version, box_of
+from simulation.history import SOUND, History, Launch, Restore, SaveCall, Version, box_of
 from simulation.loop import Process
 from simulation.snapshot_checks import check_close, check_skip, has_heir
 from simulation.worker import Worker
@@ -60,7 +61,7 @@ class Action:
     ends: int | None = None
     """The rank that closes in place of this call, as one does whose share of the data has run out."""
     step: int | None = None
-    """For a restore by name. The first rank to get there chooses it for all."""
+    """For a restore by name. The first rank to get there chooses it for all. It may be `SOUND`."""
     is_held: bool = False
     """For a "restore", whether it asks for "held"."""
 
@@ -88,6 +89,8 @@ class Program:
     uses_all_hosts: bool = False
     counts_from_zero: bool = False
     """As a fine-tuning job does, whatever step it has restored."""
+    nan_steps: range = range(0)
+    """At these, the last rank's state has a NaN."""
     elder: "Job | None" = None
     """A job that is over. This one stands for another Checkpointer in the same processes, which makes no restore."""
 
@@ -274,6 +277,10 @@ class Job:
         self._cluster.note(f"{'snapshots' if call.is_snapshot else 'saves'} {version}")
         try:
             state = self._state(self._axes[0], rank, version.number)
+            if steps := self._program.nan_steps:
+                version.has_nan, size = step in steps, self._program.world_size
+                value = np.nan if version.has_nan and rank.number == size - 1 else 1.0
+                state["gauge"] = Shard(np.array([value], np.float32), (size,), (rank.number,))
             if action.spoilt_by == rank.number:
                 state["with a gap"] = Shard(np.zeros(1), (2,), (0,))
             deadline, overruns = self._program.save_deadline, action.overrun_by == rank.number
@@ -321,9 +328,10 @@ class Job:
         state = self._state(self._axes[1], rank, 0)
         cluster.note(f"{action.verb} {action.step or ('held' if restore.is_held else 'latest')}")
         try:
-            step = await worker.restore(
-                state, action.step, action.verb == "rewind", "held" if restore.is_held else "early"
+            named, want = (
+                (None, "sound") if action.step == SOUND else (action.step, "held" if restore.is_held else "early")
             )
+            step = await worker.restore(state, named, action.verb == "rewind", want)
         except errors.ShardlineError as error:
             restore.has_raised, restore.has_found_nothing = True, isinstance(error, errors.NotFoundError)
             detail = f"restore {restore.number} of {launch} raised {error!r}"
@@ -345,8 +353,12 @@ class Job:
             if any(each != [version] for each in found) or version is None:
                 what = " and ".join(str(version or "garbage") for each in found for version in each[:3])
                 cluster.violate("safety", "bytes" if "garbage" in what else "one step", f"a restore got {what}")
-            elif version.step != step or action.step not in (None, step) or version.launch.run != launch.run:
+            elif version.step != step or action.step not in (None, SOUND, step) or version.launch.run != launch.run:
                 cluster.violate("safety", "one step", f"a restore got {version}, and says that it is step {step}")
+            elif action.step == SOUND:
+                restore.asked_step = step
+                if version.has_nan:
+                    cluster.violate("safety", "sound", f'a restore of "sound" got {version}, which has a NaN')
         restore.ended = cluster.loop.now
         if rewind:
             rewind.ended = min(rewind.ended, restore.ended)
@@ -374,8 +386,12 @@ def taken_names(history: History, jobs: list[Job]) -> list[str]:
 class Scheduler:
     """Keeps one job running, and now and then lets another loose on the same run."""
 
-    def __init__(self, cluster: Cluster, history: History, model: Model, has_snapshots: bool = False) -> None:
+    def __init__(
+        self, cluster: Cluster, history: History, model: Model, has_snapshots: bool = False, seed: int = 0
+    ) -> None:
+        """In one seed of five, jobs save NaNs and ask for "sound"."""
         self.jobs: list[Job] = []
+        self._divergence = Random(seed) if seed % 5 == 1 else None
         self._has_snapshots = has_snapshots
         self._cluster, self._history, self._model, self._random = cluster, history, model, cluster.random
 
@@ -414,11 +430,22 @@ class Scheduler:
             await self._supervise(program, 10)
 
     async def _supervise(self, program: Program, seconds: float) -> None:
+        if self._divergence:
+            self._let_diverge(program, self._divergence)
         self.jobs.append(job := Job(self._cluster, self._history, self._model, program))
         await job.changed.until(lambda: job.is_over or job.is_broken, min(seconds, 1000))
         if self._random.random() < 0.85:  # otherwise the scheduler has lost track of it, and it runs on
             await job.changed.until(lambda: job.is_over, self._random.uniform(0, 2))
             job.kill()
+
+    def _let_diverge(self, program: Program, random: Random) -> None:
+        last = next((each.step for each in reversed(self._history.committed(self._model.run))), 0)
+        first = last + random.randrange(-1, 5)
+        program.nan_steps = range(first, first + random.choice([0, 2, 1000, 1000]))
+        for action in program.actions:
+            if action.verb.startswith("re") and random.random() < (0.2 if action.verb == "restore" else 0.6):
+                action.verb = "rewind" if not program.read_only and random.random() < 0.6 else "restore older"
+                action.step = SOUND
 
     def _heir_of(self, elder: Job) -> Program:
         """It loads with one Checkpointer and saves with another, or opens one for each save."""

@@ -164,7 +164,7 @@ class Worker:
             pin = read if pin.source else pin
             if pin.warning:
                 self._cluster.note(pin.warning)
-            if step is not None and not pin.source:
+            if not pin.source and (step, pin.passed_step) != (None, None):
                 raise NotFoundError(f"The run has no committed step {step}.")
             restored = pin
         finally:

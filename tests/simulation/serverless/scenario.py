@@ -26,12 +26,12 @@ def draw_cluster(loop, group_ranks):
     return cluster
 
 
-async def storm_and_check(cluster, has_snapshots):
+async def storm_and_check(cluster, has_snapshots, seed):
     """Return the story, the faults, and the name of the ending."""
     random = cluster.random
     story = BucketStory(cluster, Model(RUN, random.choice([(12, 16), (96, 300)]), random.random() < 0.5))
     story.operator.flushes = has_snapshots
-    scheduler, storm = Scheduler(cluster, story.history, story.model, has_snapshots), BucketStorm(cluster)
+    scheduler, storm = Scheduler(cluster, story.history, story.model, has_snapshots, seed), BucketStorm(cluster)
     users = [asyncio.create_task(job) for job in (story.operator.meddle(), scheduler.run(), _let_readers_in(story))]
     for task in users:
         task.add_done_callback(lambda task: task.cancelled() or task.result())
