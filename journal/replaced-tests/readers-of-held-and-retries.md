@@ -15,3 +15,4 @@ The last column answers: can a history that breaks a promise pass the new test a
 | `_meets_a_known_issue` in the history checker | It excused a reader of `"held"` that got an older step. | It excuses only plain restores, as `_awaits_no_rescue`. | No. It excuses less. |
 | `test_a_leader_that_wakes_after_its_successor_changes_nothing` | Its leader ran outside any simulated process. | It runs in one, since a new leader now calls the last. | No. The assertions are the same. |
 | The excuse "reader beside the leader" in the simulator | It covered restores of `"held"`. | It does not. | No. It excuses less. |
+| "errors" in the history checker | No restore could raise for a slow rank. | One may, if it says that it waits for all ranks, the restore before had raised on some rank, and some rank had not begun it a second earlier. | No. That error is the new rule, and returns no step. Two stories show that it fails without either cause. |

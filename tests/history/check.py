@@ -159,6 +159,11 @@ def figures(history: Sequence[Entry]) -> Counter[str]:
     return +counts
 
 
+WAITS_FOR_ALL_RANKS = "so this one waits for all ranks"
+_TELLING_SECONDS = 1.0
+"""How long an agent may take to tell the leader that a rank has begun a restore."""
+
+
 class _Judge(Model):
     def violations(self) -> Iterator[Violation]:
         for save in self.saves.values():
@@ -256,6 +261,8 @@ class _Judge(Model):
         match event.error:
             case "UnavailableError" if self.excuses.outage(began, event.at, launch, is_patient=True, text=event.text):
                 return
+            case "UnavailableError" if WAITS_FOR_ALL_RANKS in event.text and self._is_early_retry(event):
+                return
             case "LaunchError" if (event.launch, event.rank) not in self.members:
                 if FENCED in event.text and check_slips.may_be_fenced(self, launch, event.at):
                     return  # a newer launch was quicker
@@ -282,6 +289,21 @@ class _Judge(Model):
             case "DataLossError":
                 promise = "survives"
         yield Violation(promise, f"rank {event.rank} of launch {event.launch} raised {event.error}: {event.text}")
+
+    def _is_early_retry(self, event: record.Raised) -> bool:
+        """Whether the restore before had raised on some rank, and some rank had yet to begin this one."""
+        launch, number = self.launches[event.launch], event.restore or 0
+        events = [each for each in self.history if isinstance(each, record.OfRank) and each.launch == event.launch]
+
+        def is_error_before(each: record.OfRank) -> bool:
+            if isinstance(each, record.Restored):  # a named step that is missing
+                return each.number == number - 1 and each.step is None and launch.restores[each.number] is not None
+            return isinstance(each, record.Raised) and each.restore == number - 1
+
+        begun = (each for each in events if isinstance(each, record.Restoring) and each.number == number)
+        on_time = {each.rank for each in begun if each.at < event.at - _TELLING_SECONDS}
+        has_raised = any(is_error_before(each) for each in events if each.at < event.at)
+        return self.excuses.allow("retry ahead of a rank", has_raised and len(on_time) < len(launch.hosts))
 
     def _supplanter(self, got: Save, restore: Restore, at: float) -> Change | None:
         """Return a change that the restore should have seen instead of the save that it got, if there is one."""

@@ -3,7 +3,7 @@
 import pytest
 
 from history import record
-from history.check import check, check_and_count_excuses
+from history.check import WAITS_FOR_ALL_RANKS, check, check_and_count_excuses
 from history.excuses import LACKS_A_HOST, WAITS_FOR_A_LAUNCH
 from history.test_history import RANKS, Story
 from history.test_history_snapshots import Snapshots
@@ -67,7 +67,18 @@ def away(kind: str, *victims: str) -> list[record.Fault]:
     return [fault(kind, each) for each in victims]
 
 
+def retried(ranks: tuple[int, ...], has_raised: bool = True) -> Story:
+    """These ranks begin a second restore, and rank 0 waits in vain for all."""
+    story = Story().ask(9 if has_raised else 2).get(None if has_raised else 2)
+    story.launches[1].restores.append(None)
+    story.add(*(record.Restoring(1, rank, 1) for rank in ranks))
+    return story.add(record.Raised(1, 0, 1, "UnavailableError", WAITS_FOR_ALL_RANKS), after=15)
+
+
 STORIES = {
+    "a retry that a rank has not come to": ("", retried((0,))),
+    "a retry on all ranks": ("errors", retried((0, 1))),
+    "a wait for all ranks after no error": ("errors", retried((0,), has_raised=False)),
     "a leader that was just restarted": ("", silent(*passed("kill", "coordinator-0"), after=15)),
     "a leader that was restarted long ago": ("errors", silent(*passed("kill", "coordinator-0"), after=21)),
     "a transfer that a cut has silenced": ("", waiting(*passed("partition", "a"), after=30)),
