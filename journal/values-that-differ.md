@@ -44,6 +44,7 @@ A trainer's files keep rank 0's bookkeeping, so an adapter must not be refused f
 
 - Some restores that gave the right value by a guess are refused: an object of the program's own class that differs by stage, on another layout, and a rank with differing values that also restores a tensor which only another rank saved. Under DCP some rank gets another's value in each of these.
 - A plain value outside objects is stored once for each rank, and a restore on another layout fetches all those copies. That was so within objects already. It has not been measured on a large job.
+- The plain and JAX Checkpointers do not compare the copies in a step that PyTorch's has saved. Most of their restores read no list of names, and would need another request to learn that there are copies.
 - Checkpoints of format 2 have one copy of a scheduler. A stage's `base_lrs` are no longer mended from its groups' first rates, so all stages get that copy, as under DCP.
 
 [The tests that changed](replaced-tests/values-that-differ.md) are listed apart.
