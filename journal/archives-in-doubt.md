@@ -49,6 +49,8 @@ The archivist reads the archive's id before it pins its step, and the archive ta
 
 In `tests/unit/test_doubts.py`, a run makes 1,489 commits in as many launches, with a trainer's rotation, half its copies broken off and an outage of 400 steps. Its archive never has over six steps. In the simulator, 60 kills at random moments of back-to-back copies left no step in doubt.
 
+**A wrong guess.** A `copy` below an archive's latest seemed to need no doubt, since the manual said that retention takes such a step first. The simulator's travels found otherwise in 2 of 200 fresh seeds: the step came from a third store, and the archive's own store, which had never had it, retired it. Such a step now stays.
+
 ## `rm --lost` of the latest
 
 It made the newest step the latest that no rewind had gone past. A step that `copy` had brought back counted as such a one, so a job passed over it. Nothing tells whether the operator wants that step, so the verb now asks for a `rewind` if the highest remaining step is of either kind. That rewind costs the archive nothing any more.

@@ -152,6 +152,12 @@ def test_a_copy_from_a_backup_does_not_cost_the_target_the_work_that_this_has_mi
     assert identity(archive, 20) == identity(store, 20)
 
 
+def test_an_earlier_step_that_is_copied_into_an_archive_stays(store, archive):
+    send(job(Run("run"), 5), archive, "copy")
+    job(store, 20, 30, 40, archive=archive)
+    assert steps_of(archive) == [5, 20, 30, 40]
+
+
 def test_a_copy_leaves_to_retention_the_steps_that_its_source_has_too(store):
     target = send(job(store, 20), send(store, Run("run"), "copy", 10), "copy")
     assert steps_of(job(target, 30, 40, 50)) == [30, 40, 50]
