@@ -11,3 +11,9 @@
 **What the tests found.** Barring only new restores was not enough. With two hosts of which one reached the job, the leader pinned a snapshot, the launch then moved to the other host's coordinator, and that took the snapshot for lost and fell back to the commit. The same bar now holds for a pin that is still tentative. And restores are answered in order, so one that all ranks have given up is dropped, or it would block the plain restore after it.
 
 **What stays.** A plain restore still gives silent hosts a minute, since the last commit is a right answer to it. A reader of several ranks still waits 10 s for room as it joins, since its ranks cannot join each other later. A leader that has the job's launch still gives a snapshot up [by its own rule](giving-a-snapshot-up.md), and says so.
+
+## A job that is preempted
+
+The rule turned a known delay into an error. If a job's last call was a `save`, and its agents got SIGTERM within a moment of its workers' death, nobody recorded that nothing was left. A restart then waited a minute, and a reader of `"held"` would now have raised for good. Of twelve timings, two showed it.
+
+A leader that stops cannot record the launch's end, since the workers may go on under new agents. But it can record that the launch is *drained*, if it has heard all ranks and none has anything in flight. That only says that no snapshot is left, and is taken back before another is held. The restart no longer waits either.

@@ -16,3 +16,4 @@ The last column answers: can a history that breaks a promise pass the new test a
 | `test_a_leader_that_wakes_after_its_successor_changes_nothing` | Its leader ran outside any simulated process. | It runs in one, since a new leader now calls the last. | No. The assertions are the same. |
 | The excuse "reader beside the leader" in the simulator | It covered restores of `"held"`. | It does not. | No. It excuses less. |
 | "errors" in the history checker | No restore could raise for a slow rank. | One may, if it says that it waits for all ranks, the restore before had raised on some rank, and some rank had not begun it a second earlier. | No. That error is the new rule, and returns no step. Two stories show that it fails without either cause. |
+| `test_a_restart_does_not_wait_for_agents_that_have_stopped_with_all_committed` | An expected failure. | It passes with the same 30 s, also for a reader of `"held"`. | No. |

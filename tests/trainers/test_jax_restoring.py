@@ -146,3 +146,11 @@ def test_a_weak_scalar_that_has_turned_strong_comes_back_strong(ckpt: Checkpoint
     ckpt.commit(0, like)
     ckpt.commit(1, {"scale": like["scale"] - np.float32(0.5)})
     assert [ckpt.restore(like, step)[1]["scale"].weak_type for step in (0, 1)] == [True, False]
+
+
+def test_a_restart_within_the_process_gets_the_held_step(ckpt: Checkpointer, healthy: Cluster) -> None:
+    ckpt.commit(1, {"w": jax.numpy.ones(4)})
+    assert ckpt.snapshot(2, {"w": jax.numpy.full(4, 2.0)}).wait(PATIENCE).status == "held"
+    with Checkpointer(healthy.store, ckpt.run, timeout=PATIENCE) as restarted:
+        step, restored = restarted.restore({"w": jax.numpy.zeros(4)})
+    assert (step, restored["w"].tolist()) == (2, [2.0] * 4)

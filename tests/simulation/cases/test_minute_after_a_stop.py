@@ -2,7 +2,7 @@
 
 import asyncio
 
-from open_bugs import beside_a_control, demand
+import pytest
 
 from simulation.cases.test_roll_calls import JOB_HOSTS
 from simulation.cases.test_snapshots import FOR_GOOD
@@ -10,8 +10,9 @@ from simulation.programs import Action
 from simulation.serverless.story import tell
 
 
-@beside_a_control("workers_die_first", True, False, reason="The agents exit before the launch's end is recorded.")
-def test_a_restart_does_not_wait_for_agents_that_have_stopped_with_all_committed(workers_die_first):
+@pytest.mark.parametrize("is_reader", [False, True])
+@pytest.mark.parametrize("workers_die_first", [True, False])
+def test_a_restart_does_not_wait_for_agents_that_have_stopped_with_all_committed(workers_die_first, is_reader):
     async def script(story):
         job = story.job(Action("snapshot"), Action("save", 2), FOR_GOOD, ranks=2, hosts=JOB_HOSTS)
         await asyncio.sleep(10)
@@ -24,11 +25,8 @@ def test_a_restart_does_not_wait_for_agents_that_have_stopped_with_all_committed
         job.kill()
         await asyncio.sleep(5)
         assert not story.cluster.living_agents()
-        new = story.job(Action("restore"), hosts=["host2"])
-        is_prompt.append(await new.changed.until(lambda: new.is_over, 30))
-        await story.finish(new, 90)
+        new = story.job(Action("restore", is_held=is_reader), hosts=["host2"], read_only=is_reader)
+        await story.finish(new, 30)
         assert story.restored(new) == [2]
 
-    is_prompt = []
     tell(script, hosts=3)
-    demand(all(is_prompt), "the restart still waits after 30 s")
