@@ -135,6 +135,18 @@ def parts_stated_by_fsdp(spec: Any, dimension: int, axes: Sequence[int], inner: 
     return math.prod(map(spec.mesh.size, counted))
 
 
+@cache
+def cuts_strides_at_once() -> bool:
+    """Whether a strided placement cuts all its pieces in one go, as before 2.10, and not its parts first.
+
+    The two differ only for uneven pieces, which releases before 2.8 refuse.
+    """
+    with contextlib.suppress(AssertionError):
+        shards, _ = StridedShard(0, split_factor=2)._split_tensor(torch.arange(5, device="cpu"), 2, with_padding=False)
+        return shards[0].tolist() == [0, 1, 4]
+    return True
+
+
 def parameters_of_fsdp() -> Iterator[Any]:
     """Yield FSDP's record of each parameter that it has cut in this process. A module once had at most one group."""
     for reference in list(private("torch.distributed._composable_state", "_module_state_mapping").values()):

@@ -16,6 +16,7 @@ from torch.distributed.tensor import Replicate, Shard
 
 from shardline.torch.insides import (
     StridedShard,
+    cuts_strides_at_once,
     may_have_met_fsdp,
     parameters_of_fsdp,
     parts_stated_by_fsdp,
@@ -139,7 +140,11 @@ def _dimensions_of_fsdp() -> Iterator[tuple[object, int, Cuts, int]]:
 def _cut(length: int, cuts: Cuts, coordinate: Sequence[int]) -> Runs:
     runs = [range(length)]
     for axis, ranks, parts in cuts:
-        runs = [run for part in range(parts) for run in _chunk(_chunk(runs, part, parts), coordinate[axis], ranks)]
+        if parts > 1 and cuts_strides_at_once():
+            pieces = range(coordinate[axis], parts * ranks, ranks)
+            runs = [run for piece in pieces for run in _chunk(runs, piece, parts * ranks)]
+        else:
+            runs = [run for part in range(parts) for run in _chunk(_chunk(runs, part, parts), coordinate[axis], ranks)]
     return runs
 
 

@@ -31,6 +31,8 @@ from shardline.torch.tensors import Sharder
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
+REFUSALS_OF_DCP = InvalidInputError if has_torch(2, 10) else (InvalidInputError, RuntimeError)  # It raised by itself.
+
 
 @contextlib.contextmanager
 def as_rank(rank, world_size):
@@ -67,7 +69,7 @@ def judge(tensor):
     assert all(each.data.equal(box_of(whole, each.offset, each.data.shape)) for each in shards), tensor._spec
     try:
         refuse_misplaced(SimpleNamespace(state_dict={"w": tensor}))
-    except InvalidInputError:
+    except REFUSALS_OF_DCP:
         return "placed, but not by DCP"
     (chunk,) = tensor.__create_chunk_list__()
     assert local.flatten().equal(box_of(whole, chunk.offsets, chunk.sizes).flatten()), tensor._spec
@@ -102,6 +104,8 @@ def under_fsdp(rng, whole, mesh):
     """FSDP or HSDP over one or two axes of tensor parallelism, on meshes of their own or on one."""
     names = mesh.mesh_dim_names
     data = names[: rng.randint(max(len(names) - 2, 1), min(len(names) - 1, 2))]
+    if not has_torch(2, 9):  # It takes only one inner axis.
+        names = names[: len(data) + 1]
     inner = [random_placement(rng, whole.ndim) for _ in names[len(data) :]]
     if rng.random() < 0.7 or not has_torch(2, 12):
         return fully_shard(holder_of(spread(whole, mesh[names[len(data) :]], inner)), mesh=mesh[data])
@@ -109,9 +113,10 @@ def under_fsdp(rng, whole, mesh):
     return fully_shard(holder_of(spread(whole, mesh, [Replicate()] * len(data) + inner)), mesh=mesh, dp_mesh_dims=axes)
 
 
-# Where FSDP overlooks strided placements, what it states can fit two of its cuts.
+# In older releases, a few more tensors fit two meanings.
 @pytest.mark.parametrize(
-    ("make", "refusals_max"), [(distributed, 0), (cut_in_any_order, 3), (under_fsdp, 0 if has_torch(2, 12) else 1)]
+    ("make", "refusals_max"),
+    [(distributed, 0 if has_torch(2, 10) else 1), (cut_in_any_order, 3), (under_fsdp, 0 if has_torch(2, 12) else 1)],
 )
 @needs_torch(2, 8, reason="uneven strided shards")
 def test_random_meshes_and_placements(make, refusals_max):
@@ -139,7 +144,7 @@ def test_where_a_shape_fits_two_meanings_only_fsdp_s_own_tensors_are_placed():
             verdicts[False][judge(spread(indexes(27), mesh, [_StridedShard(0, split_factor=4), Shard(0)]))] += 1
             model = fully_shard(holder_of(spread(indexes(27), mesh[tp], [Shard(0)])), mesh=mesh[dp])
             verdicts[True][judge(model.weight)] += 1
-    assert verdicts[True]["refused"] == 0 < verdicts[False]["refused"] < 3
+    assert verdicts[True]["refused"] == 0 < verdicts[False]["refused"] < (3 if has_torch(2, 10) else 5)
 
 
 @needs_torch(2, 8, reason="uneven strided shards")

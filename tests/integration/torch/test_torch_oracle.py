@@ -338,6 +338,7 @@ def resume_on_four_ranks(store, run):
     return losses
 
 
+@pytest.mark.skipif(has_torch(2, 7) and not has_torch(2, 9), reason="Gloo sums the gradients that FSDP would average.")
 def test_sharded_jobs_resume_on_the_same_ranks_and_on_other_layouts(healthy):
     expected, _ = on_ranks(healthy, 2, train_on_two_ranks, run := secrets.token_hex(8))
     for number, losses in on_ranks(healthy, 4, resume_on_four_ranks, run)[0]:

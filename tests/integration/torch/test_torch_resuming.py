@@ -314,7 +314,7 @@ def load_uneven_rows_through_dcp(store: str, run: str) -> None:
         dcp.load({"model": model}, storage_reader=StorageReader(store, run, timeout=20))
 
 
-@needs_torch(2, 8, reason="uneven strided shards")
+@needs_torch(2, 10, reason="that fault of DCP's")
 def test_dcp_load_refuses_rows_that_dcp_misplaces(healthy: Cluster) -> None:
     on_ranks(healthy, 6, load_uneven_rows_through_dcp, secrets.token_hex(8))
 

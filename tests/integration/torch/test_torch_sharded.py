@@ -24,9 +24,9 @@ from torch_ranks import has_torch, is_identical, mesh_of, on_ranks, random_tenso
 from shardline import InvalidInputError, Outcome
 from shardline.torch import Checkpointer, PerRank, StorageReader, StorageWriter
 
-# Before 2.8, torch makes strided shards only of equal sizes.
+# Before 2.10, torch refuses strided shards of unequal sizes, or disagrees with itself about them.
 WHOLES = {
-    "even": random_tensor(1, (24 if has_torch(2, 8) else 36, 12)),
+    "even": random_tensor(1, (24 if has_torch(2, 10) else 36, 12)),
     "uneven": random_tensor(2, (13, 7), torch.bfloat16),
     "with empty shards": random_tensor(3, (1, 2), torch.float8_e4m3fn),
     "cut among replicas": random_tensor(4, (2048, 1030)),
@@ -73,7 +73,7 @@ def every_pair(way: str, is_saving: bool, change: Callable[[torch.Tensor], torch
         for old in chosen
         for new in chosen
         if whole.numel() < 1000 or (old, new) in [("hybrid", "replicated"), ("replicated", "hybrid")]
-        if has_torch(2, 8) or name == "even" or not {old, new} & {"strided", "over tensor parallel"}
+        if has_torch(2, 10) or name == "even" or not {old, new} & {"strided", "over tensor parallel"}
     }
 
 
@@ -115,7 +115,7 @@ def test_every_layout_restores_every_other(healthy: Cluster, saving: str, restor
 def parallel_trainer(shape: tuple[int, ...], names: tuple[str, ...], steps: int) -> Any:
     torch.manual_seed(steps)
     mesh = init_device_mesh("cpu", shape, mesh_dim_names=names)
-    inner, outer = (18, 7) if has_torch(2, 8) else (20, 8)
+    inner, outer = (18, 7) if has_torch(2, 10) else (20, 8)
     model = nn.Sequential(nn.Linear(7, inner), nn.ReLU(), nn.Linear(inner, outer))
     if "tp" in names:
         parallelize_module(model, mesh["tp"], {"0": ColwiseParallel(), "2": RowwiseParallel()})
