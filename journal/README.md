@@ -62,6 +62,7 @@ Each page records one design decision: the problem, the options that were tried 
 
 - [Snapshots are saves that stop early](snapshots.md)
 - [The tiling check and the order of the manifest](tiling-and-manifest.md)
+- [The last sound step](the-last-sound-step.md)
 - [Comparing copies](comparing-copies.md)
 - [Comparing a snapshot's copies](comparing-snapshots.md)
 - [Tries are ordered, and not inferred](ordering-tries.md)
