@@ -153,7 +153,7 @@ def test_a_late_rank_gets_no_other_step_where_the_ranks_cannot_fall_back(healthy
 def test_wrong_ways_to_ask_are_refused(healthy: Cluster):
     with healthy.launch("asking", 1) as job:
         (ckpt,) = job.ranks
-        with pytest.raises(InvalidInputError, match='an integer, None or "held"'):
+        with pytest.raises(InvalidInputError, match='an integer, None, "held" or "sound"'):
             ckpt.restore({}, "latest")
         with pytest.raises(InvalidInputError, match="A rewind needs a committed step"):
             ckpt.restore({}, "held", rewind=True)
