@@ -13,4 +13,5 @@ The question for each change is whether a history that breaks a promise can pass
 | `test_a_job_that_has_gone_on_with_new_agents_holds_snapshots_in_an_outage` | Its expected failure asked for `held` without the write. It now demands `staged` for five snapshots in a row, and `held` after the outage. Its control still demands `held`. | No. |
 | `test_nor_does_it_before_the_leader_has_recorded_that` | It switched the write off, and so would now wait for ever. Its successor delays the write until a `keep` has won. The snapshot must fail, and the held one before it must commit. | No. |
 | The simulator's ranks | A call whose outcome is in doubt counts as in flight until its arena is back. The check "one outcome" is new. | No. |
+| The history checker's "errors" | It passes the `TimeoutError` of an outcome in doubt, if the launch has several hosts, the rank has a snapshot with no outcome, and a fault or an agent's stop has met the launch. A run of 54 faults in a folder had one, after a host was lost with the leader. | No. No promise says that an outcome comes, and the snapshot's claims are judged as before. |
 | `serving` in `tests/support`, and two benchmarks | The first gives its agent a memory folder that it removes. The benchmarks turn the folder off, since they kill an agent to lose its host. | No. |

@@ -270,6 +270,8 @@ class _Judge(Model):
                     return  # ranks are missing
             case error if error in (*REFUSALS, "LaunchError") and self.is_of_rewind(event):
                 return  # `check_slips` asks whether it had cause
+            case "TimeoutError" if "cannot be known" in event.text and check_snapshots.may_be_in_doubt(self, event):
+                return
             case "StorageError" if self.excuses.full_storage(began, event.at):
                 return
             case "InvalidInputError" if "read-only or full" in event.text and launch.is_read_only:
