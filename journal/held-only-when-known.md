@@ -53,6 +53,8 @@ Not to record that a job's agents have stopped would also end the wait for a wri
 
 ## The memory folder
 
-`--stay` says that somebody starts the agent again, which was the one reason against a folder. So it uses `/dev/shm` by default. Where that is too small, as in a container, saves fail with an error that names the setting, and `off` gives the old behaviour. Falling back in silence would make `held` mean less on some hosts than on others.
+`--stay` says that somebody starts the agent again, which was the one reason against a folder. So it uses `/dev/shm` by default. At first it was treated like a folder that the user has named, so the 64 MB of a container refused saves that had worked before. A review caught that. A default must not do that, so an arena goes there only if it takes at most its rank's part of an eighth of the free room. That leaves a quarter for data loaders, which share `/dev/shm`. Any other lives as it did without a folder, is held as before, and the agent warns once.
+
+Allocating each arena at once would tell for certain whether it fits, but in small pages, which cost ten times as much to take. So a program that fills `/dev/shm` between a job's join and its third snapshot can still fail a save, with an error that names the setting.
 
 [The tests and checks that changed](replaced-tests/held-only-when-known.md) are listed apart.

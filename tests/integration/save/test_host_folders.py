@@ -13,8 +13,8 @@ from pathlib import Path
 import numpy as np
 import psutil
 import pytest
-from commands import serving, shardline
-from harness import PATIENCE, Cluster, eventually, tensor_of
+from commands import argv, serving, shardline
+from harness import PATIENCE, Cluster, eventually, split, tensor_of
 
 from shardline import StagingError, UnavailableError
 from shardline.agent.save.folder import HostFolder
@@ -125,6 +125,28 @@ def test_a_service_agent_has_a_memory_folder_unless_that_is_turned_off(cluster, 
     finally:
         for host in "gpu-0", "gpu-1":
             shutil.rmtree(Path("/dev/shm", folder_name(cluster.store, host, cluster.token)), ignore_errors=True)
+
+
+@pytest.mark.parametrize("size", ["4k", "1m", "24m"])
+@pytest.mark.parametrize("hosts", [1, 2])
+def test_snapshots_are_held_as_without_a_folder_if_the_default_one_is_too_small(cluster, memory, size, hosts) -> None:
+    mount = f'mount -t tmpfs -o size={size} none /dev/shm; exec "$@"'
+    enter = ["unshare", "--map-current-user", "--keep-caps", "--mount", "sh", "-ec", mount, "sh"]
+    if subprocess.run([*enter, "true"]).returncode:
+        pytest.skip("This machine gives no mount namespace.")
+    with contextlib.ExitStack() as stack:
+        for host in (f"gpu-{number}" for number in range(hosts)):
+            words = argv(cluster, "agent", "--stay", "--host", cluster.host(host))
+            stack.callback((agent := stack.enter_context(subprocess.Popen([*enter, *words]))).kill)
+            eventually(lambda host=host, agent=agent: agent_pid(cluster.store, host) == agent.pid)
+        with cluster.launch("run", 4, hosts=hosts, site="gpu") as job:
+            for step in range(1, 7):
+                whole = tensor_of(step, SHAPE)
+                saves = [ckpt.snapshot(step, {"w": split(whole, rank, 4)}) for rank, ckpt in enumerate(job.ranks)]
+                assert [each.wait(PATIENCE).status for each in saves] == ["held"] * 4
+        with cluster.launch("run", 2, hosts=1, site="gpu") as restart:
+            step, restored = restart.restore_tensor(whole)
+        assert step == 6 and np.array_equal(restored, whole)
 
 
 def test_an_agent_that_has_yet_to_find_the_leader_answers_for_a_dead_job_at_its_former_address(

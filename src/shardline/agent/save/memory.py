@@ -36,6 +36,6 @@ def require_room_for_snapshots(share: int, taken: int, is_mirrored: bool, folder
 
 def _room_and_remedy(folder: HostFolder | None) -> tuple[float, str]:
     limits = [(available_bytes() - RESERVE_BYTES, "Give the job more memory")]
-    if folder:
+    if folder and not folder.is_optional:
         limits.append((folder.free_bytes(), f"Enlarge the file system of SHARDLINE_MEMORY_DIR ({folder.path.parent})"))
     return min(limits)

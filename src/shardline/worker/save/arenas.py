@@ -42,6 +42,7 @@ class ArenaFiles:
 
     def __init__(self) -> None:
         self.blanks = deque[SharedMemory]()
+        self._bytes_max = 0.0
         self._sign_of_life: SharedMemory | None = None
         _all_files.add(self)
 
@@ -49,6 +50,7 @@ class ArenaFiles:
         if isinstance(message, SignOfLife):
             self.begin_anew(file)
         elif file:
+            self._bytes_max = message.bytes_max
             self.blanks.append(file)
 
     def begin_anew(self, sign_of_life: SharedMemory | None) -> None:
@@ -56,11 +58,14 @@ class ArenaFiles:
         self.blanks.clear()
         self._sign_of_life = sign_of_life
 
+    def has_file_for(self, size: int) -> bool:
+        return bool(self.blanks) and size <= self._bytes_max
+
     def new_arena(self, size: int) -> Arena:
-        try:
-            return Arena.in_file(self.blanks.popleft(), size)
-        except IndexError:
-            return Arena.create("arena", size)
+        with contextlib.suppress(IndexError):
+            if self.has_file_for(size):
+                return Arena.in_file(self.blanks.popleft(), size)
+        return Arena.create("arena", size)
 
 
 def _let_go_in_child() -> None:
@@ -145,7 +150,7 @@ class ArenaSlot:
     def _will_do(self, arena: Arena, size: int) -> bool:
         """An arena that would end with the agent is replaced as soon as some agent offers a file."""
         has_name = arena.is_file and os.fstat(arena.fd).st_nlink > 0
-        return arena.capacity >= size and (has_name or not self._files.blanks)
+        return arena.capacity >= size and (has_name or not self._files.has_file_for(size + _SPARE_BYTES))
 
     def _reserve_the_rest(self, arena: Arena) -> None:
         arena.reserve(self._touched_bytes, arena.capacity - self._touched_bytes)
