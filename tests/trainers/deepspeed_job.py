@@ -19,7 +19,8 @@ STORE, RUN = sys.argv[1:]
 RANK, RANKS = dist.get_rank(), dist.get_world_size()
 BATCH, STOP, END = 12, 3, 6
 BF16 = {"bf16": {"enabled": True}}
-REORDERED = {"round_robin_gradients": True, "parameter_alignment": True}
+KNOWN = deepspeed.runtime.zero.config.DeepSpeedZeroConfig.model_fields
+REORDERED = {option: True for option in ("round_robin_gradients", "parameter_alignment") if option in KNOWN}
 CASES = {  # ZeRO's options before and after the restart, and the other options
     "1": ({"stage": 1}, {"stage": 1}, {}),
     "2": ({"stage": 2} | REORDERED, {"stage": 2, "offload_optimizer": {"device": "cpu"}}, {}),
@@ -166,7 +167,9 @@ def resume():
         assert ckpt.restore(state := engines | {"epoch": 0}, broadcast=True) == STOP
     assert state == engines | {"epoch": 7}
     for case, engine in engines.items():
-        assert whole(engine) == expected[case]["whole"], case
+        # Without the alignment, DeepSpeed's own calls gather the wrong items of reordered weights.
+        if case != "2" or "parameter_alignment" in KNOWN:
+            assert whole(engine) == expected[case]["whole"], case
         losses = train(engine, END)
         assert losses == pytest.approx(expected[case]["losses"], rel=1e-2 if CASES[case][2] else 1e-5), case
     with shardline.torch.Checkpointer(STORE, RUN, read_only=True) as ckpt:  # An evaluator needs no DeepSpeed.

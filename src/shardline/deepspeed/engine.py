@@ -37,7 +37,8 @@ class EngineState:
 
     def to_save(self, overlap: bool) -> dict[str, Any]:
         engine = self._engine
-        counts_batches = engine._is_gradient_accumulation_boundary is None and engine.managed_gradient_accumulation()
+        is_managed = getattr(engine._config, "managed_gradient_accumulation", True)  # Early 0.19 lacks the option.
+        counts_batches = is_managed and engine._is_gradient_accumulation_boundary is None
         if counts_batches and engine.micro_steps % engine.gradient_accumulation_steps():
             raise InvalidInputError(
                 f"{self._name!r} is accumulating gradients, which are not saved. Save after its last micro-batch."
