@@ -73,6 +73,8 @@ rest-simulated:
 # The trainers bring many packages, so they get an environment of their own. Each of these tests runs several ranks.
 test-trainers: .venv-trainers/installed
 	$(TRAINERS_BIN)/pytest --numprocesses $$(($(JOBS) / 2)) --maxprocesses 6 --dist load --maxschedchunk 1 tests/trainers
+	PYTHONPATH="$(CURDIR)/.venv-trainers/oldest" $(TRAINERS_BIN)/pytest --numprocesses $$(($(JOBS) / 2)) --maxprocesses 4 \
+		$(addprefix tests/trainers/test_,deepspeed.py transformers.py differential.py)
 
 test-pythons: $(OTHER_PYTHONS:%=test-on-%)
 test-on-$(OLDEST): EXIT_TESTS :=
@@ -140,6 +142,7 @@ $(BIN)/pip:
 	$(BIN)/python -m venv .venv-trainers
 	$(TRAINERS_PIP) --editable '.[dev,torchtitan]' --requirement tests/trainers/requirements.txt
 	$(TRAINERS_PIP) --no-deps --requirement tests/trainers/requirements-no-deps.txt
+	$(TRAINERS_PIP) --no-deps --upgrade --target .venv-trainers/oldest --requirement tests/trainers/oldest.txt
 	@touch $@
 
 .venv-3.%/installed: $(SOURCES)

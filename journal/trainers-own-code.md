@@ -24,3 +24,5 @@ These options were reasoned, and only the last was built. A layer with loading c
 | Lightning | Modules and optimizers load by their own code. `on_save_checkpoint` and `on_load_checkpoint` still see empty `optimizer_states`, so a hook that indexes them raises. |
 
 **Test.** `tests/trainers/own_states.py` has four such layers and three such optimizers. Each dies twice under stages 2 and 3, and must end as with DeepSpeed's files.
+
+**Older releases.** The differential tests set the lower bounds, all with torch 2.13. Transformers 5.3.0 and 5.12.1 pass, and 5.2.0 lacks the three private methods that the adapter extends. DeepSpeed 0.18.9 passes. With 0.18.0, two of the tests fail, one because it chooses an optimizer other than ZeRO's for stage 1, and the releases between were not tried. Accelerate was not tried below 1.10.1. The older releases fail on the CPU with their own files too, so `deepspeed_on_cpu.py` mends a gather and a device's name.
