@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 from shardline.limits import SILENT_HOLDER_SECONDS
 
-_RETURN_SECONDS = 2.0
+RETURN_SECONDS = 2.0
 
 
 class Part(NamedTuple):
@@ -79,7 +79,7 @@ def choose(launches: Sequence[Launch], wants_held: bool, waited_seconds: float) 
         later = range(best.sequence + 1 if best else launch.sequences.start, launch.sequences.stop)
         is_marked = any(each.mark in later for each in launch.answers.values())
         if is_marked or (not is_running and _may_be_held_unheard(launch, later)):
-            is_early = waited_seconds < _RETURN_SECONDS
+            is_early = waited_seconds < RETURN_SECONDS
             settled = (host for host, each in launch.answers.items() if each.remembers or not is_early)
             awaited = launch.domains.keys() - (() if is_running else settled)
             if awaited and waited_seconds < SILENT_HOLDER_SECONDS:

@@ -1,6 +1,6 @@
 """Says why the chooser and the leader differ about one restore."""
 
-from simulation.census.chooser import Wait
+from simulation.census.chooser import RETURN_SECONDS, Wait
 from simulation.census.shadow import shadowed
 from simulation.scenario import simulate
 
@@ -25,6 +25,10 @@ def kind_of(each):
     if each.last == each.leaders:
         return "sooner, and the run then went on" if first < leaders else "sooner, and that step was then lost"
     if isinstance(each.last, Wait):
+        if each.waited < RETURN_SECONDS and all(_is_new(host, each.last_launches) for host in each.last.hosts):
+            return "still waits, for two seconds, since some agents are new"
+        if any(part.is_damaged for launch in each.last_launches for part in _all_parts(launch)):
+            return "still waits for a silent owner, where the leader gives up on its damaged mirror"
         if each.leader_waited >= each.waited + 1:
             return "still waits, where the leader has counted earlier restarts' time"
         if any(_has_no_witness(launch) for launch in each.last_launches):
@@ -33,7 +37,7 @@ def kind_of(each):
     last = each.last or (0, 0)
     if last < leaders and any(launch.is_running and launch.epoch == leaders[0] for launch in each.last_launches):
         return "earlier, since a live job's hosts have yet to hear an outcome"
-    if last > leaders and not any(part.has_outcome for part in _parts_of(last, each.last_launches)):
+    if last > leaders and not _is_marked(last, each.last_launches):
         return "later, since the leader passes over a complete snapshot that is not held"
     return UNEXPLAINED
 
@@ -42,10 +46,19 @@ def _leaves_it_running(each):
     return each.want != "held" and any(launch.is_running for launch in each.launches if launch.epoch == each.held[0])
 
 
+def _is_new(host, launches):
+    return any(host in launch.answers and not launch.answers[host].remembers for launch in launches)
+
+
 def _has_no_witness(launch):
     return not any(answer.remembers for answer in launch.answers.values())
 
 
-def _parts_of(name, launches):
-    answers = (answer for launch in launches if launch.epoch == name[0] for answer in launch.answers.values())
-    return [part for answer in answers for part in answer.parts if part.step == name[1]]
+def _is_marked(name, launches):
+    (launch,) = (each for each in launches if each.epoch == name[0])
+    marks = {answer.mark for answer in launch.answers.values()}
+    return any(part.step == name[1] and part.sequence in marks for part in _all_parts(launch))
+
+
+def _all_parts(launch):
+    return (part for answer in launch.answers.values() for part in answer.parts)

@@ -103,6 +103,8 @@ def _compare(each, cluster, own, time):
     each.waited += gap if (gap := time - each.looked_at) < _SERVING_SECONDS else 0
     each.looked_at = time
     launches = [_census(cluster, own.run, record) for record in _sources(own, each.want)]
+    if each.first_at is None and each.held and each.held[0] not in [launch.epoch for launch in launches]:
+        each.held = None  # A rewind or a commit has ended it meanwhile.
     found = choose(launches, each.want == "held", each.waited)
     each.last, each.last_launches = found, launches
     if isinstance(found, Chosen):
