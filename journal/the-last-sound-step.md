@@ -95,3 +95,8 @@ torchtitan now asks the store, and rewinds to "sound". It still looks at the wei
 
 In one seed of five, the simulator's jobs save NaNs and ask for "sound", with and without a rewind. Those draws come from a generator of their own, so other seeds draw as before. `tests/simulation/soundness.py` judges each change of a record by what the programs have saved. In the history checker, the two busiest runs diverge, and their readers end by asking for "sound".
 The simulator finds a retired sound step, planted as a bug, in 12 seeds. Its first version of the check took a rewind in an empty run for a change of the latest step, which was the check's mistake.
+
+## What an independent tester found
+
+- A branch whose first commit had a NaN released its parent's step, which was its only way back. The parent now keeps that until the branch has a sound step.
+- After `overwrite=True`, "sound" went to a step of the experiment before. Each checkpoint now names the beginning that it descends from, which also travels with a copy. Marking the older steps as abandoned would have needed no field, but would have changed retention and followers too.

@@ -56,7 +56,7 @@ def main(writers: int = 16_384, names: int = 660_000) -> None:
                 return {name: trees[name] for name in names}
 
         nothing: Any = SimpleNamespace(number=0, round=0, source=SimpleNamespace(step=1, world_size=writers, serial=1))
-        pinned, began = Answered(nothing, nothing, 0, nothing), time.process_time()
+        pinned, began = Answered(nothing, nothing, 0), time.process_time()
         pinned.contents()  # the PyTorch adapter asks twice
         contents, listed = pinned.contents(), time.process_time()
         pinned.saved(contents, [])

@@ -25,8 +25,14 @@ class Soundness:
                 self._with_nans.add(new.identity)
             if has_nan != bool(new.nans):
                 yield f"{version} has {'a' if has_nan else 'no'} NaN, and its record says {new.nans}"
+            if before.checkpoints and new.beginning != before.checkpoints[-1].beginning and version:
+                restores = (each for each in self._history.restores if each.launch is version.launch)
+                if not version.launch.overwrite or any(
+                    each.version and each.number < new.restores for each in restores
+                ):
+                    yield f"{version} is said to begin the run again"
             for gone in (each for each in before.checkpoints if each not in run.checkpoints and each.step != new.step):
-                if self._is_sound(gone) and not any(self._will_do(each, gone, run) for each in run.checkpoints):
+                if self._counts(gone, run) and not any(self._will_do(each, gone, run) for each in run.checkpoints):
                     yield f"step {gone.step} of {run.name} is retired, though it was the newest sound one"
 
         answered = {(each.epoch, pin.number) for each in before.launches for pin in each.pins}
@@ -34,20 +40,20 @@ class Soundness:
             if (record.epoch, pin.number) in answered or pin.refusal:
                 continue
             got = pin.checkpoint
-            if got and not self._is_sound(got):
-                yield f'"sound" gives {record.token} step {got.step}, which has a NaN'
-            for other in filter(self._is_sound, before.checkpoints):
+            if got and not self._counts(got, before):
+                yield f'"sound" gives {record.token} step {got.step}, which has a NaN or is of an earlier beginning'
+            for other in (each for each in before.checkpoints if self._counts(each, before)):
                 if other != got and not (got and self._will_do(got, other, before)):
                     yield f'"sound" gives {record.token} step {got and got.step}, and passes over step {other.step}'
             for rewind in self._history.rewinds if got else ():
                 if (rewind.launch, rewind.number) == (by_epoch[record.epoch], pin.number):
                     rewind.step = got.step
 
-    def _is_sound(self, checkpoint: Checkpoint) -> bool:
-        return checkpoint.identity not in self._with_nans
+    def _counts(self, checkpoint: Checkpoint, run: Run) -> bool:
+        return checkpoint.identity not in self._with_nans and checkpoint.beginning == run.checkpoints[-1].beginning
 
     def _will_do(self, one: Checkpoint, other: Checkpoint, run: Run) -> bool:
         """Whether the first is sound, and either newer than the other or one that the run has gone back to from it."""
         has_left = other.step > run.checkpoints[-1].step or other.serial in run.abandoned
 
-        return self._is_sound(one) and (one.serial > other.serial or has_left)
+        return self._counts(one, run) and (one.serial > other.serial or has_left)

@@ -4,7 +4,7 @@ import pytest
 
 from shardline.coordinator.records import retention, rules
 from shardline.errors import RefusedError
-from shardline.format.records import Attempt, Checkpoint, NaNs, RetentionChange, Run, SaveOutcome
+from shardline.format.records import Attempt, Branch, Checkpoint, NaNs, RetentionChange, Run, SaveOutcome
 from shardline.format.segments import Segment
 from shardline.format.soundness import newest_sound
 from shardline.worker.soundness import FirstNaN
@@ -26,7 +26,9 @@ class Job:
             attempt = Attempt(abs(step), self.sequence, self.launch.restores)
             serial = rules.open_save(self.run, "job", attempt, 60, self.intent, self.sequence)
             manifest, nans = (Segment(serial, 1, 1, 0),), NaNs.among(["w"] * (step < 0))
-            checkpoint = Checkpoint(serial, abs(step), 1, 1, 1, manifest, is_rescue=is_rescue, nans=nans)
+            checkpoint = Checkpoint(
+                serial, abs(step), self.launch.epoch, 1, 1, manifest, is_rescue=is_rescue, nans=nans
+            )
             rules.commit_save(self.run, "job", checkpoint, (), self.intent)
         return [each.step * (-1 if each.nans else 1) for each in self.run.checkpoints]
 
@@ -106,3 +108,22 @@ def test_a_rank_warns_once_for_each_divergence_even_if_it_hears_a_commit_again(c
             first.hear(outcome)
         heard.append(job.launch.last_commit)
     assert [each.split(",")[0] for each in caplog.messages] == ["Step 2 is committed", "Step 5 is committed"]
+
+
+def test_a_run_that_is_begun_again_does_not_go_back_to_the_experiment_before():
+    job = Job(keep_last=3)
+    job.commit(1, 200)
+    rules.begin_launch(job.run, "again", 1, False, ())
+    job.launch.token, job.run.launches[1].token, job.launch = "old", "job", job.run.launches[1]
+    job.intent = job.intent._replace(overwrite=True)
+    job.commit(-5)
+    assert newest_sound(job.run) is None
+
+
+def test_a_parent_keeps_its_step_until_the_branch_has_a_sound_one():
+    job = Job()
+    branch = Branch("run", 0, Checkpoint(1, 1, 1, 1, 1, ()))
+    job.commit(-2)
+    assert rules.is_needed(branch, job.run)
+    job.commit(3)
+    assert not rules.is_needed(branch, job.run)

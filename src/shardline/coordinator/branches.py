@@ -1,8 +1,8 @@
 """Keeps the step that a branch starts from, although no write can change the records of both runs.
 
 The branch's record gets an id first, and only then does the parent's list the branch under that id. So whoever finds a
-listed branch whose record has another id, or has a checkpoint, knows that it needs the step no more. The parent looks
-before it retires or removes anything. A branch therefore owes its parent no second write, which a crash could lose.
+listed branch whose record has another id, or has a sound checkpoint, knows that it needs the step no more. The parent
+looks before it retires or removes anything. So a branch owes its parent no second write, which a crash could lose.
 """
 
 import asyncio

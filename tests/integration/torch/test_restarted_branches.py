@@ -63,8 +63,10 @@ def with_head(head="value"):
         (lambda: {"teacher": layer(0), "model": layer(0)}, {"model": "teacher"}, {"teacher": 1, "model": 0}),
         (lambda: {"model": layer(0), "ema": layer(0)}, {"model": "ema", "ema": "model"}, {"model": 2, "ema": 1}),
         (lambda: {"net": layer(0)}, {"ema": "net"}, {"net": 2}),
+        (lambda: {"model": layer(0), "ema": layer(0)}, {"ema": "unused"}, {"model": 1, "ema": 0}),
+        (lambda: {"model": layer(0), "ema": layer(0)}, {"ema": "model", "model": "unused"}, {"model": 2, "ema": 0}),
     ],
-    ids=["a new head", "by a function", "distillation", "a swap", "the old name is gone"],
+    ids=["a new head", "by a function", "distillation", "a swap", "the old name is gone", "moved away", "both"],
 )
 def test_a_restart_goes_on_from_the_branch_s_own_work(branch, make, rename, first):
     assert run_script(branch, make(), rename=rename, missing="skip", cast=True) == first

@@ -12,10 +12,12 @@ from shardline.worker.restore.pinned import Pinned
 
 def left_to_rename(rename: Rename, pinned: Pinned, array_names: Callable[[], Iterable[str]]) -> Rename | None:
     """A dict shows its new names. Those of a function can be found only among the names of the state's arrays."""
-    saved = pinned.contents()
+    saved, names = pinned.contents(), list(array_names())
     if isinstance(rename, Mapping):
-        return {old: new for old, new in rename.items() if not _is_done(old, new, saved)}
-    renamed, names = pinned.contents(rename=rename), list(array_names())
+        wanted = {prefix for name in names for prefix in beginnings(name)}
+        left = {old: new for old, new in rename.items() if not _is_done(old, new, saved)}
+        return {old: new for old, new in left.items() if new in wanted or old not in wanted}  # or it would drop work
+    renamed = pinned.contents(rename=rename)
     is_done = any(name in saved for name in names) and all(name in saved for name in names if name in renamed)
     return None if is_done else rename
 

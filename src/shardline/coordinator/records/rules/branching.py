@@ -39,7 +39,7 @@ def set_parent(run: Run, token: str, parent: Parent) -> None:
 
 def is_needed(branch: Branch, run: Run) -> bool:
     """`run` is the branch's own record, as it was at any time since the parent listed it."""
-    return run.branch_id == branch.id and not run.checkpoints
+    return run.branch_id == branch.id and all(each.nans for each in run.checkpoints)
 
 
 def drop_branches(parent: Run, ended: list[Branch]) -> None:
