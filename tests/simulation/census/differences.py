@@ -37,6 +37,8 @@ def kind_of(each):
     last = each.last or (0, 0)
     if last < leaders and any(launch.is_running and launch.epoch == leaders[0] for launch in each.last_launches):
         return "earlier, since a live job's hosts have yet to hear an outcome"
+    if last < leaders and any(launch.epoch == leaders[0] and _lacks_a_host(launch) for launch in each.last_launches):
+        return "earlier, since the leader offers a snapshot whose only holder of a part has just gone"
     if last > leaders and not _is_marked(last, each.last_launches):
         return "later, since the leader passes over a complete snapshot that is not held"
     return UNEXPLAINED
@@ -48,6 +50,10 @@ def _leaves_it_running(each):
 
 def _is_new(host, launches):
     return any(host in launch.answers and not launch.answers[host].remembers for launch in launches)
+
+
+def _lacks_a_host(launch):
+    return sum(answer.remembers for answer in launch.answers.values()) < len(launch.domains)
 
 
 def _has_no_witness(launch):
