@@ -34,12 +34,13 @@ def mend(stager: object) -> None:
 
 
 class _Copier(StateDictStager):
-    def _offload_tensor(self, x: torch.Tensor, memo: dict[int, Any], non_blocking: bool = False) -> Any:
-        base: Any = super()
-        is_wrapper = type(x) not in PLAIN_TYPES and not isinstance(x, DTensor | ShardedTensor) and not x.data_ptr()
+    def deepcopy_with_tensor_offload(self, x: Any, *arguments: Any, **options: Any) -> Any:
+        copy_of: Any = super().deepcopy_with_tensor_offload
+        is_subclass = isinstance(x, torch.Tensor) and type(x) not in PLAIN_TYPES
+        is_wrapper = is_subclass and not isinstance(x, DTensor | ShardedTensor) and not x.data_ptr()
         if is_wrapper and not says_where_it_lies(x):
-            return base.deepcopy_with_tensor_offload(_items_of(x), memo, non_blocking=non_blocking)
-        made = base._offload_tensor(x, memo, non_blocking)
+            return copy_of(_items_of(x), *arguments, **options)
+        made = copy_of(x, *arguments, **options)
         if is_wrapper and type(made) is not type(x):
             raise InvalidInputError(f"`async_save` cannot copy a {type(x).__name__}. Use `dcp.save`.")
         return made
