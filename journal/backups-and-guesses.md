@@ -13,6 +13,8 @@ Five known issues each had a failing test. Two were bugs, two lie beyond the fau
 | Sweep only the saves that this process has written | The prototype did this. A node also puts deletions off: for a record that it has set aside, and while its files have gone back. By reading, those saves would have stayed until the run's next change, which a finished run never has. |
 | A trash, or a grace period | A paused copy outlasts any grace. |
 
+**What the rule broke at first.** The old sweep had also been the retry of a deletion that the disk refused, since a leader speaks only once. The new code kept a save for a retry if its deletion raised. But the last resort, which removes what it can, raises nothing. So a disk that was read-only for 0.7 s kept a dead save until the run's next change, as a simulator's seed showed. A folder that could not be listed had the same effect, which no seed can show. Now a node remembers a save until it sees that its folder is gone, and a run until it has listed it. `test_refused_deletions.py` has both, with restarts.
+
 The run's next commit still deletes a backup that is half copied, since that is a leader's word. So the manual still says to stop the servers.
 
 ## A request that a backup overtakes is a limit
