@@ -18,7 +18,9 @@ I reasoned about these, and built only the last.
 | Store the rename in the checkpoint | A function cannot be stored. |
 | Leave out what the branch's own checkpoint shows to be done | This is what we have. |
 
-A dict is judged key by key, so a script can keep its old keys and gain a new one. A key is done if the checkpoint has its new name. That missed a key which only moves a name out of the way, as for a fresh head, and a second tester lost such a head at every restart. So a key is also left out if the state asks for its old name and not for its new one. A function does not show its new names, and the parent's step may be gone. So it is done if the checkpoint has some of the state's arrays, and the function would give the state no further one.
+A dict is judged key by key, so a script can keep its old keys and gain a new one. A key is done if the checkpoint has its new name. That missed a key which only moves a name out of the way, as for a fresh head, and a second tester lost such a head at every restart. So a key is also left out if the state asks for its old name and not for its new one. A function does not show its new names, and the parent's step may be gone. So it is done if the checkpoint has some of the state's names, and the function would give the state no further one.
+
+The state's arrays alone missed a fresh optimizer and a counter that were put aside, so all its names count. An object other than a module counts as wanting every name below its own. The price is that a branch cannot drop a part of its own checkpoint in this way, since that call is the same as a restart. It can leave the part out of the restore.
 
 The second rule is a net under the first: a rank that asks for tensors, and would skip them all, raises. It holds for `restore` and `follow`. It does not hold for an adapter's own fills, since Lightning's `strict_loading=False` accepts a file with no matching key.
 

@@ -44,7 +44,23 @@ A trainer's files keep rank 0's bookkeeping, so an adapter must not be refused f
 
 - Some restores that gave the right value by a guess are refused: an object of the program's own class that differs by stage, on another layout, and a rank with differing values that also restores a tensor which only another rank saved. Under DCP some rank gets another's value in each of these.
 - A plain value outside objects is stored once for each rank, and a restore on another layout fetches all those copies. That was so within objects already. It has not been measured on a large job.
-- The plain and JAX Checkpointers do not compare the copies in a step that PyTorch's has saved. Most of their restores read no list of names, and would need another request to learn that there are copies.
-- Checkpoints of format 2 have one copy of a scheduler. A stage's `base_lrs` are no longer mended from its groups' first rates, so all stages get that copy, as under DCP.
+
+## Other readers
+
+At first only PyTorch's Checkpointer compared the copies, and every other reader got any rank's in silence. The rule now lies below the adapters, in `state/differing.py`, and `torch/differing.py` adds only the schedulers.
+
+- **The plain and JAX Checkpointers** follow it. Most of their restores list no names, so a rank that asks for a plain value first reads one rank's entry of the tree, which shows whether there are copies. The marker that the leader reads would have been cheaper to look for, but the steps of 09a6c82a have copies without it.
+- **`dcp.load`** stays as it was, since [DCP's own files](as-with-pytorch-s-files.md) give any rank's copy too.
+- **An export** writes the lowest rank's copy and names the others as left out. A refusal would leave a pipeline with no backup.
+
+That work found two more bugs. "The lowest rank's copy" was the one whose bytes came first in any entry, so an object in `may_differ` could get a mix of ranks. And a rank's entry holds all its values, so one type that the reader had not registered failed a restore which did not ask for it.
+
+## Format 2
+
+Such a step has one stage's scheduler. My first version gave that to all stages, as DCP does, but 09a6c82a had mended `base_lrs` from each group's first rate, so users would have lost a right answer. If the stages' rates differed and the stored list has just the rates that groups with those numbers had, each stage now gets its own groups'. Any other `base_lrs` is refused, where 09a6c82a passed it on. Nothing shows whether other attributes differed, or whether a program lowered one stage's rate to just the first rate of another. Those come back as they did.
+
+## Experts in a plain tensor
+
+Two ranks each stacked two experts in a tensor that was no DTensor, and saved a view of each. The weights resume exactly, with DCP and with us. With the optimizer under one name, DCP commits, keeps one rank's moments and goes on with other losses (2.99 for 2.86). Our save fails and names the moment. With a name for each rank's optimizer both are exact, and `get_state_dict` raises for such a module. So nothing was built.
 
 [The tests that changed](replaced-tests/values-that-differ.md) are listed apart.

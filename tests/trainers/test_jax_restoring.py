@@ -11,6 +11,8 @@ import numpy as np
 import pytest
 from flax.core import FrozenDict
 from harness import PATIENCE, Cluster
+from integration.torch.test_other_readers import save_differing_values
+from torch_ranks import on_ranks
 
 import shardline
 from shardline import InvalidInputError, Keyed, NotFoundError, PerRank
@@ -154,3 +156,13 @@ def test_a_restart_within_the_process_gets_the_held_step(ckpt: Checkpointer, hea
     with Checkpointer(healthy.store, ckpt.run, timeout=PATIENCE) as restarted:
         step, restored = restarted.restore({"w": jax.numpy.zeros(4)})
     assert (step, restored["w"].tolist()) == (2, [2.0] * 4)
+
+
+def test_a_value_that_differed_between_pytorch_s_ranks_needs_may_differ(healthy: Cluster) -> None:
+    on_ranks(healthy, 2, save_differing_values, run := secrets.token_hex(8))
+    like = {"step": jax.numpy.zeros((), int), "data": {"row": jax.numpy.zeros((), int)}}
+    refusal = pytest.raises(InvalidInputError, match=r"may_differ=\['data.row'\]")
+    with Checkpointer(healthy.store, run, timeout=PATIENCE) as ckpt, refusal:
+        ckpt.restore(like)
+    with Checkpointer(healthy.store, run, timeout=PATIENCE, may_differ=["data"]) as ckpt:
+        assert ckpt.restore(like) == (1, {"step": 7, "data": {"row": 8}})

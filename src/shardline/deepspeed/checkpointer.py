@@ -45,7 +45,7 @@ class Checkpointer(shardline.torch.Checkpointer):
 
     def fill(self, pinned: Pinned, state: State, **options: Unpack[RestoreOptions]) -> None:
         engines, contents = _engines_in(state), pinned.contents(**options)
-        filled = {**state, **{key: engine.to_fill(contents, self._as_reader) for key, engine in engines.items()}}
+        filled = {**state, **{key: engine.to_fill(contents, pinned.reader) for key, engine in engines.items()}}
         split = [each for module in _modules_in(state) for each in module.parameters() if _has_plain_partition(each)]
         with _whole_weights(() if engines or options.get("resize") else split):
             restored, of_engines = self._fill(pinned, filled, options), tuple(f"{key}." for key in engines)

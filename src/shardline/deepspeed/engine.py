@@ -12,11 +12,10 @@ scheduler, scaler and counts
 from typing import Any
 
 from shardline import InvalidInputError, PerRank
-from shardline.adapter import Contents
+from shardline.adapter import Contents, Reader
 from shardline.deepspeed.layers import Layers
 from shardline.deepspeed.optimizer import InnerOptimizer, Moments
 from shardline.deepspeed.partitions import partitions_of
-from shardline.torch.differing import Reader
 
 _COUNTS = "global_steps", "global_samples", "skipped_steps"
 _LOSS_SCALE = "cur_scale", "cur_iter", "last_overflow_iter", "cur_hysteresis"

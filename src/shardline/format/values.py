@@ -5,6 +5,7 @@ from argparse import Namespace
 from collections import Counter, OrderedDict, defaultdict, deque
 from collections.abc import Callable
 from contextvars import ContextVar
+from dataclasses import dataclass
 from enum import Enum
 from typing import Any, NamedTuple, TypeVar
 
@@ -34,6 +35,13 @@ class _Registered(NamedTuple):
     name: str
     encode: Callable[[Any], Any]
     decode: Callable[[Any], Any]
+
+
+@dataclass
+class Unreadable:
+    """Stands for a value of a type that this process has not registered. It is packed as that value was."""
+
+    tree: Any
 
 
 _BY_CLASS: dict[type, _Registered] = {}
@@ -77,9 +85,9 @@ def pack_value(value: object) -> bytes:
     return _LENGTH.pack(len(body)) + body + bytes(-size % unit)
 
 
-def unpack_value(data: bytes | memoryview) -> Any:
+def unpack_value(data: bytes | memoryview, build: Callable[[Any], Any] | None = None) -> Any:
     try:
-        return from_tree(tree_in(data))
+        return (build or from_tree)(tree_in(data))
     except Exception as error:  # NumPy has many ways to dislike a dtype
         raise InvalidInputError(f"A saved value cannot be read: {error}") from error
 
@@ -129,6 +137,8 @@ def _to_tree(value: Any) -> object:
         return ["array" if kind is np.ndarray else "scalar", _to_tree(dtype), value.shape, data]
     if registered := _BY_CLASS.get(kind):
         return ["registered", registered.name, _to_tree(registered.encode(value))]
+    if kind is Unreadable:
+        return value.tree
     raise TypeError(f"{kind.__qualname__} is not a plain value")
 
 

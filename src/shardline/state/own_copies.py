@@ -28,7 +28,7 @@ class OwnCopies:
         self._versions: dict[frozenset[Parts], dict[str, list[Any]]] = {}
 
     def versions(self, name: str, beside: Iterable[str] = ()) -> list[Any]:
-        """Return the values with different bytes that those ranks saved, which also saved all values in `beside`."""
+        """Return the values with different bytes of the ranks that also saved all in `beside`, in order of rank."""
         if name not in self._parts:
             return []
         needs = frozenset(Parts(self._parts.get(each, ())) for each in beside)
@@ -44,18 +44,18 @@ class OwnCopies:
 
     def _versions_of_ranks_with(self, needs: frozenset[Parts]) -> dict[str, list[Any]]:
         columns = {part: np.array(list(tree.own.values())) for part, tree in self.trees.items() if tree.own}
-        rows = defaultdict[str, set[bytes]](set)
+        rows = defaultdict[str, dict[bytes, None]](dict)
         for entry, numbers in zip(self._entries, self._numbers, strict=True):
             if not any(parts.isdisjoint(entry.trees) for parts in needs):
                 row = np.array(numbers, np.int32)[np.frombuffer(entry.positions, "<i4")]
                 for part in filter(columns.__contains__, entry.trees):
-                    rows[part].add(row[columns[part]].tobytes())
-        found, values = defaultdict[str, set[int]](set), dict(self._values.values())
+                    rows[part][row[columns[part]].tobytes()] = None
+        found, values = defaultdict[str, dict[int, None]](dict), dict(self._values.values())
         for part, different in rows.items():
             table = np.frombuffer(b"".join(different), np.int32).reshape(len(different), -1)
             for name, column, varies in zip(self.trees[part].own, table.T, (table != table[0]).any(0), strict=True):
-                found[name].update(column[: None if varies else 1].tolist())
-        return {name: [values[number] for number in sorted(numbers)] for name, numbers in found.items()}
+                found[name].update(dict.fromkeys(column[: None if varies else 1].tolist()))
+        return {name: [values[number] for number in numbers] for name, numbers in found.items()}
 
     @cached_property
     def _entries(self) -> Sequence[RankEntry]:

@@ -61,6 +61,11 @@ class Saved:
             return False
         return self.is_own and "" in self._known and (leaf is None or (leaf != entry and leaf in self.listing))
 
+    def narrow(self, name: str, forms: list[Branch]) -> None:
+        """Forget the other forms that ranks gave this branch."""
+        self._branches[f"{name}."] = forms
+        self.leaves.discard(name)
+
     def assume_dict(self, prefix: str, held: Mapping[Any, Any]) -> None:
         """Give a form to a branch that has none, for a caller who knows that it is a dict whose new keys are words."""
         if prefix in self._branches:

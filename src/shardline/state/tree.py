@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from shardline.errors import InvalidInputError
-from shardline.format.values import pack_value, unpack_value
+from shardline.format.values import Unreadable, from_tree, pack_value, unpack_value
 from shardline.plan.boxes import OWN_COPIES
 
 HIDDEN_PREFIX = "shardline_"
@@ -44,8 +44,27 @@ class RankEntry(NamedTuple):
     trees: tuple[str, ...]
     """The names of the parts of the rank's tree."""
     values: Sequence[Any] = ()
+    """It is a list, even an empty one, if the rank has saved its own copies."""
     positions: bytes = b""
     """For each number in a tree's `own`, the position of its value in `values`, as an int32."""
+
+    @classmethod
+    def unpack(cls, data: bytes | memoryview) -> "RankEntry":
+        """A reader need not know the types of the values that it does not ask for."""
+
+        def build(tree: Any) -> RankEntry:
+            _, trees, (kind, *values), positions = tree
+            return cls(from_tree(trees), list(map(_readable, values)) if kind == "list" else (), positions)
+
+        entry: RankEntry = unpack_value(data, build)
+        return entry
+
+
+def _readable(tree: Any) -> Any:
+    try:
+        return from_tree(tree)
+    except ValueError:
+        return Unreadable(tree)
 
 
 @dataclass

@@ -11,8 +11,7 @@ from typing import Any
 from torch.utils.data import DataLoader, DistributedSampler
 
 from shardline import Pinned
-from shardline.adapter import Note
-from shardline.torch.differing import Reader, refuse
+from shardline.adapter import Note, refuse_differing
 
 _COUNTS = "yielded", "samples_yielded"
 _STATES = "_snapshot", "_main_snapshot", "_index_sampler_state", "_sampler_iter_state", "sampler_state"
@@ -37,14 +36,14 @@ def shares_of(stateful: Any) -> tuple[int, ...]:
     return int(sampler.num_replicas), int(getattr(getattr(stateful, "batch_sampler", None), "batch_size", 1))
 
 
-def fit_place(name: str, stateful: Any, state: Any, note: Note, pinned: Pinned, reader: Reader) -> None:
+def fit_place(name: str, stateful: Any, state: Any, note: Note, pinned: Pinned) -> None:
     """Change the restored `state` in place."""
     sampler: Any = sampler_of(stateful)
     if sampler is None:
         return
     before, now = note[1] if note[1:] else None, sampler.num_replicas
     # A checkpoint with no such note shows only the world size, which says nothing of a sampler over part of the ranks.
-    if before == now or (before is None and not pinned.world_size != reader.world_size == now):
+    if before == now or (before is None and not pinned.world_size != pinned.reader.world_size == now):
         return
     counts, length = list(_counts_in(state)), len(sampler.dataset)
     # With torch's own `BatchSampler` the place counts only batches, which hold the same rows if the global batch stays.
@@ -64,9 +63,9 @@ def fit_place(name: str, stateful: Any, state: Any, note: Note, pinned: Pinned, 
     if None not in places and (counts or state.get("_iterator_finished")):
         for (holder, key), place in zip(counts, places, strict=True):
             holder[key] = place
-    elif not reader.takes_any_copy(name):
+    elif not pinned.reader.takes_any_copy(name):
         was = before or f"up to {pinned.world_size}"
-        refuse(f"{name!r} was saved within a pass of {was} ranks, and {now} cannot go on at that row.", name)
+        refuse_differing(f"{name!r} was saved within a pass of {was} ranks, and {now} cannot go on at that row.", name)
 
 
 def _counts_in(state: Any) -> Iterator[tuple[dict[str, Any], str]]:

@@ -19,7 +19,7 @@ from torch_ranks import mesh_of, on_ranks, random_tensor
 
 import shardline.torch
 from integration.torch.oracle import portrait, resumes_as_in_torch
-from shardline import InvalidInputError, NotFoundError
+from shardline import InvalidInputError, NotFoundError, NotSavedError
 from shardline.torch import Checkpointer, StorageWriter
 
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
@@ -83,6 +83,37 @@ def test_a_job_changes_to_and_from_one_expert_on_each_rank(healthy):
         optimizer.step()
         for got in on_ranks(healthy, ranks, train_experts, run, replicas):
             torch.testing.assert_close(torch.tensor(got), unbroken.detach())
+
+
+def resume_plain_experts(store, run, folder):
+    """No placement says that each rank has other experts, so nothing says it of their moments either."""
+
+    def state_after(steps, key):
+        model = Experts(torch.zeros(2, 3, 4), 2 * rank)
+        optimizer = torch.optim.AdamW(model.parameters(), 0.1)
+        for step in range(steps):
+            model.stacked.grad = random_tensor(10 * rank + step, model.stacked.shape)
+            optimizer.step()
+        return {"model": model, key: optimizer}
+
+    def numbers(state):
+        model, optimizer = state.values()
+        return model.stacked.tolist(), optimizer.state[model.stacked]["exp_avg"].tolist()
+
+    rank = dist.get_rank()
+    dcp.save(shared := state_after(3, "optimizer"), checkpoint_id=folder)
+    dcp.load(from_dcp := state_after(1, "optimizer"), checkpoint_id=folder)
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        with pytest.raises(NotSavedError, match=r"model\.stacked\.exp_avg' differs.*a name of its own"):
+            ckpt.commit(1, shared)
+        ckpt.commit(2, state_after(3, f"optimizer{rank}"))
+        ckpt.restore(state := state_after(0, f"optimizer{rank}"))
+    assert numbers(state) == numbers(shared)
+    return numbers(from_dcp) == numbers(shared)
+
+
+def test_experts_in_a_plain_tensor_need_a_name_for_each_rank_s_optimizer_as_with_dcp(healthy, tmp_path):
+    assert not all(on_ranks(healthy, 2, resume_plain_experts, secrets.token_hex(8), tmp_path))
 
 
 def quantized():

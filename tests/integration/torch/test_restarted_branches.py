@@ -32,7 +32,7 @@ def values(state):
 def branch(healthy):
     parent, run, options = secrets.token_hex(8), secrets.token_hex(8), {"host": healthy.host("host-0")}
     with Checkpointer(healthy.store, parent, timeout=PATIENCE, **options) as ckpt:
-        ckpt.commit(10, {"model": layer(1), "ema": layer(2)})
+        ckpt.commit(10, {"model": layer(1), "ema": layer(2), "optimizer": {"state": {0: 5}}, "count": 5})
 
     def opened(kind=Checkpointer, **more):
         return kind(healthy.store, run, start_from=(parent, 10), timeout=PATIENCE, **options, **more)
@@ -72,6 +72,18 @@ def test_a_restart_goes_on_from_the_branch_s_own_work(branch, make, rename, firs
     assert run_script(branch, make(), rename=rename, missing="skip", cast=True) == first
     trained = {name: value + 10 for name, value in first.items()}
     assert run_script(branch, make(), rename=rename, missing="skip", cast=True) == trained
+
+
+def test_a_restart_keeps_the_values_and_moments_that_began_afresh(branch):
+    for wanted in 0, 1:
+        optimizer = torch.optim.Adam((model := layer(0)).parameters())
+        state = {"model": model, "optimizer": optimizer, "count": 0}
+        with branch() as ckpt:
+            last = ckpt.restore(state, rename={"optimizer": "old", "count": "old_count"}, missing="skip")
+            assert (state["count"], len(optimizer.state)) == (wanted, wanted)
+            model.weight.grad, state["count"] = torch.ones(2, 2), 1
+            optimizer.step()
+            ckpt.commit(last + 1, state)
 
 
 def test_a_branch_can_rename_more_later(branch):

@@ -108,6 +108,10 @@ class Exporter:
         self._pinned.fill(state := dict.fromkeys(names))
         return state
 
+    def differed(self, names: Iterable[str]) -> list[str]:
+        """Return those of these values that differed between ranks. `read_values` gives the lowest rank's."""
+        return [name for name in names if self._pinned.has_own_copies and self._pinned.own_copies().versions(name)[1:]]
+
     def read_per_rank(self, name: str) -> list[Any]:
         """Raise NotFoundError if some ranks saved none, since a position in the list would not be a rank."""
         self._pinned.fill({name: (values := PerRank(None, merge=list, always_merge=True))})
@@ -118,9 +122,9 @@ class Exporter:
 
 @contextlib.contextmanager
 def exporting(store: str, run: str, step: int | None, timeout: float, progress: Progress) -> Iterator[Exporter]:
-    launch = secrets.token_hex(8)
+    alone: dict[str, Any] = {"rank": 0, "world_size": 1, "launch": secrets.token_hex(8)}
     with (
-        Checkpointer(store, run, rank=0, world_size=1, launch=launch, read_only=True, timeout=timeout) as reader,
+        Checkpointer(store, run, read_only=True, may_differ=["*"], timeout=timeout, **alone) as reader,
         reader.pin(step) as pinned,
     ):
         if pinned is None:

@@ -4,7 +4,7 @@ Every collective follows a vote that all ranks have passed, with nothing between
 """
 
 import math
-from collections.abc import Container
+from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
@@ -32,10 +32,10 @@ class Broadcast:
         pinned: Pinned,
         state: dict[str, Any],
         contents: Contents,
-        of_values: Container[str],
+        of_values: Mapping[str, Any],
         options: RestoreOptions,
     ) -> RestoreReport:
-        """Do what `Pinned.fill_from_values_too` does."""
+        """Do what `Pinned.fill_from_any_copy` does."""
         flat = FlatState(state)
         wanted, saved = wanted_in(flat, contents), [each for each in pinned.listed if each.is_array]
         hosts = self._meet(pinned, len(saved))
@@ -44,7 +44,7 @@ class Broadcast:
         own = state | (shares := self._own_shares(flat, rings))
         with pinned.filling(flat.arrays):
             # It returns only once the step is certain. Until then all ranks may fall back, and meet again.
-            report = pinned.fill_from_values_too(own, of_values, **options)
+            report = pinned.fill_from_any_copy(own, of_values, **options)
             self.votes.agree()
             courier.run()
             self.votes.agree()  # One rank's error looks like damage to the others.

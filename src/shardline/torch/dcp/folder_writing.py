@@ -27,7 +27,7 @@ _LEAVE_OUT = "Leave it out with --match."
 
 
 def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) -> list[str]:
-    """Write a file for each batch, as if each were a rank's. Return the names that were left out."""
+    """Write a file for each batch, as if each were a rank's. Return what was left out."""
     arrays = [tensor for tensor in tensors if tensor.is_array]
     batches = exporter.plan({tensor: _writable_dtype(tensor).itemsize for tensor in arrays})
     register_types_for({each.name for each in exporter.tensors})
@@ -50,7 +50,8 @@ def write_folder(exporter: Exporter, tensors: Sequence[Tensor], folder: Path) ->
         with durable_file(folder / PER_RANK_NAME) as file:  # An import turns these lists back.
             file.write(f"{json.dumps(per_rank)}\n".encode())
     writer.finish(metadata, results)
-    return [tensor.name for tensor in tensors if tensor.name not in metadata.state_dict_metadata]
+    copies = [f"the other ranks' copies of {name!r}" for name in exporter.differed(values)]
+    return [tensor.name for tensor in tensors if tensor.name not in metadata.state_dict_metadata] + copies
 
 
 def _values(exporter: Exporter, tensors: Sequence[Tensor]) -> dict[str, Any]:

@@ -24,6 +24,7 @@ from shardline.adapter import (
     StoreAddress,
     Tensor,
     Tree,
+    Unreadable,
     check_run_name,
     check_store,
     gains_keys,
@@ -177,8 +178,8 @@ class StorageReader(dcp.StorageReader):
                 with pinned.filling(targets):
                     if load := frame_of("load"):  # It calls the objects' `load_state_dict` after this has returned.
                         keep_from_saves(load, targets)
-                    pinned.fill(state, rename=self._rename)
-                    state.update((name, own[name]) for name in state.keys() & own.keys())
+                    pinned.fill_from_any_copy(state, {}, rename=self._rename)  # DCP refuses no value that differed.
+                    state.update((name, own[name]) for name in state.keys() & own if type(own[name]) is not Unreadable)
                     for name, branch in branches:
                         refuse_reordered_groups(name, branch, state)
                     for item, target, filled in tensors:

@@ -1,6 +1,6 @@
 """Copies restored blocks from the agent's window into the caller's state."""
 
-from collections.abc import Mapping, MutableMapping, MutableSequence
+from collections.abc import Callable, Mapping, MutableMapping, MutableSequence
 from typing import Any
 
 import numpy as np
@@ -30,8 +30,13 @@ class RestoreTarget:
         world_size: int,
         saved_world_size: int,
         saved: Mapping[str, Tensor] | None = None,
+        unpack: Callable[[memoryview], Any] = unpack_value,
+        of_rank: int | None = None,
     ) -> None:
-        """`saved` has the tensor to read for each name, if their names, dtypes or shapes may differ."""
+        """`saved` has the tensor to read for each name, if their names, dtypes or shapes may differ.
+
+        A PerRank value that is not merged gets that `of_rank`, or else this rank's.
+        """
         flat = state if isinstance(state, FlatState) else FlatState(state)
         for box, array in zip(flat.boxes, flat.arrays, strict=True):
             if isinstance(array, np.ndarray) and not array.flags.writeable:
@@ -40,11 +45,12 @@ class RestoreTarget:
         self._aliases = Aliases(flat)
         self._conversions = _read_as_saved(flat, rank, saved) if saved else []
         self._rank, self._is_resized = rank, world_size != saved_world_size
+        self._unpack = unpack
         self._arrays: list[Any] = flat.arrays
         self._value_boxes: list[tuple[ValueRef, range]] = []
         # In order of name, since a `merge` may use collectives and ranks may have built their dicts differently.
         for slot in sorted(flat.slots, key=lambda slot: slot.name):
-            boxes = self._boxes_of(slot, rank, world_size, saved_world_size)
+            boxes = self._boxes_of(slot, rank if of_rank is None else of_rank, world_size, saved_world_size)
             self._value_boxes.append((slot, range(len(flat.boxes), len(flat.boxes) + len(boxes))))
             flat.boxes += boxes
         self._first_value = len(self._arrays)
@@ -138,7 +144,7 @@ class RestoreTarget:
                 slot.parent[slot.key] = values[0]
 
     def _values_in(self, boxes: range) -> list[Any]:
-        return [unpack_value(self._arrays[box].data) for box in boxes if len(self._arrays[box])]
+        return [self._unpack(self._arrays[box].data) for box in boxes if len(self._arrays[box])]
 
     def _itemsizes(self) -> Ints:
         """For each row of the layout."""

@@ -4,7 +4,7 @@ import contextlib
 import copy
 import logging
 from bisect import bisect_left
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, partial
 from operator import attrgetter
@@ -16,11 +16,13 @@ from shardline.errors import NotFoundError, RefusedError, UnavailableError
 from shardline.format.figures import Figures, FiguresByName
 from shardline.format.records import Pin
 from shardline.format.tables import pack_layout
-from shardline.plan.boxes import VALUE, Tensor
+from shardline.plan.boxes import PER_RANK, VALUE, Tensor
 from shardline.protocol import agent_api as api
 from shardline.rpc.host_channel import SharedMemory
+from shardline.state.differing import DifferingValues, Reader
 from shardline.state.names import Listing, is_outline
 from shardline.state.older import trees_of_outlines
+from shardline.state.own_copies import OwnCopies
 from shardline.state.saved import Saved
 from shardline.state.tree import HIDDEN_PREFIX, TREES, RankEntry, Tree, is_hidden, is_tree
 from shardline.worker.collecting import without_collections
@@ -84,6 +86,7 @@ class Pinned:
         """Which of the launch's restores this is. It is the same on all ranks."""
         self.is_of_parent = False
         """Whether it is the step from which a branch starts."""
+        self.reader = Reader(link.protocol.member.rank, link.protocol.member.world_size, ())
         self._link = link
         self._has_filled_an_array = False
         self._skipped_array: str | None = None
@@ -138,7 +141,7 @@ class Pinned:
 
     def _read_saved(self, contents: Contents, held_names: Iterable[str]) -> Saved:
         values: dict[str, Any] = {}
-        if own := self._own_entry:
+        if self.world_size == self.reader.world_size and self._tree_names and (own := self._entry):
             trees, positions = self._trees(own.trees), np.frombuffer(own.positions, "<i4").tolist()
             values = {name: own.values[positions[number]] for tree in trees for name, number in tree.own.items()}
             saved = Saved(contents, trees, values, is_own=True)
@@ -150,17 +153,28 @@ class Pinned:
             trees = list(trees_of_outlines(self.read_aside(outlines)))
         return Saved(contents, trees, values, is_own=False)
 
+    def saved_by_one_rank(self, contents: Contents) -> Saved:
+        """It is the rank whose copies this one gets if any will do."""
+        parts = self._entry.trees if self._entry else ()
+        return Saved(contents, [self.trees_of_all_ranks[each] for each in parts], {}, is_own=False)
+
     @cached_property
     def trees_of_all_ranks(self) -> dict[str, Tree]:
         """Their parts, by name."""
         return dict(zip(self._tree_names, self._trees(self._tree_names), strict=True))
 
-    def entries_of_all_ranks(self) -> list[RankEntry]:
-        """In order of rank, without those whose state was flat."""
-        entries = PerRank([], merge=list, always_merge=True)
-        if any(each.name == TREES for each in self.listed[self._ours]):
-            self._fill_aside({TREES: entries})
-        return [RankEntry(*each) for each in entries.value]
+    @property
+    def has_own_copies(self) -> bool:
+        """Whether PyTorch's Checkpointer has saved each rank's copy of the plain values. This lists no names."""
+        return self.world_size > 1 and self._entry is not None and isinstance(self._entry.values, list)
+
+    def own_copies(self) -> OwnCopies:
+        return self._own_copies
+
+    @cached_property
+    def _own_copies(self) -> OwnCopies:
+        is_saved = any(each.name == TREES for each in self.listed[self._ours])
+        return OwnCopies(self.trees_of_all_ranks, partial(self._read_entries, of_all_ranks=True) if is_saved else list)
 
     def read_aside(self, names: Iterable[str]) -> dict[str, Any]:
         """Return a few plain values by their saved names. This does not count as the first call to `fill`."""
@@ -170,17 +184,32 @@ class Pinned:
 
     def fill(self, state: State, **options: Unpack[RestoreOptions]) -> RestoreReport:
         """Fill the state in place. Hosts share the reading only in the first call, so make that the large one."""
-        return self._fill(FlatState(state), **options)
+        flat = FlatState(state)
+        slots = [each for each in flat.slots if each.kind != PER_RANK and not each.is_keyed]
+        own = self._own_values(flat, [each.name for each in slots], options) if slots and self.has_own_copies else {}
+        with self.filling():
+            self._fill(flat, **options)
+            for slot in (each for each in slots if each.name in own):
+                slot.parent[slot.key] = own[slot.name]
+        return self.report
 
-    def fill_from_values_too(
-        self, state: State, names: Container[str], **options: Unpack[RestoreOptions]
+    def _own_values(self, flat: FlatState, names: list[str], options: RestoreOptions) -> dict[str, Any]:
+        saved = self.saved(contents := self.contents(**options), (box.name for box in flat.boxes))
+        differing = DifferingValues(saved, flat.names, self.reader, self.own_copies)
+        differing.values = [each.name for each in filter(None, map(contents.get, names)) if not each.is_array]
+        differing.settle()
+        return {name: copy.deepcopy(saved.own_values[name]) for name in saved.own_values.keys() & differing.values}
+
+    def fill_from_any_copy(
+        self, state: State, values: Mapping[str, Any], **options: Unpack[RestoreOptions]
     ) -> RestoreReport:
-        """The arrays with these names were saved as plain values. Nothing is filled unless they fit."""
-        wholes = WholeArrays(flat := FlatState(state), names, self._link.protocol.member.rank)
+        """Do as `fill` does, for a caller that chooses among the ranks' copies of plain values by itself.
+
+        `values` has those that go into the state's arrays. Nothing is filled unless they fit.
+        """
+        wholes = WholeArrays(flat := FlatState(state), values, self.reader.rank)
         if wholes.arrays:
-            saved_name = self.contents(**options).saved_name
-            values = self.read_aside(map(saved_name, wholes.names))
-            wholes.fit({name: values[saved_name(name)] for name in wholes.names}, Fitting(**options))
+            wholes.fit({name: values[name] for name in wholes.names}, Fitting(**options))
         with self.filling(wholes.arrays):
             self._fill(flat, **options)
             wholes.fill()
@@ -239,13 +268,21 @@ class Pinned:
     def _tree_names(self) -> list[str]:
         return [each.name for each in self.listed[self._ours] if is_tree(each.name) and each.name != TREES]
 
-    @property
-    def _own_entry(self) -> RankEntry | None:
-        if self.world_size == self._link.protocol.member.world_size and self._tree_names:
-            with contextlib.suppress(NotFoundError):  # The rank's state was flat, or the checkpoint is an import.
-                self._fill_aside({TREES: (own := PerRank(None))})
-                return RankEntry(*own.value)
+    @cached_property
+    def _entry(self) -> RankEntry | None:
+        """That of the rank with this number, or on another world size rank 0's."""
+        with contextlib.suppress(NotFoundError):  # The rank's state was flat, or the checkpoint is an import.
+            entry: RankEntry = self._read_entries(of_all_ranks=False)
+            return entry
         return None
+
+    def _read_entries(self, of_all_ranks: bool) -> Any:
+        """Those of all ranks come in order, without the ranks whose state was flat."""
+        state = {TREES: PerRank(None, merge=list, always_merge=of_all_ranks)}
+        size, of_rank = self.world_size, None if self.world_size == self.reader.world_size else 0
+        target = RestoreTarget(state, self.reader.rank, size, size, unpack=RankEntry.unpack, of_rank=of_rank)
+        self._read(target, is_aside=True)
+        return state[TREES].value
 
     @cached_property
     def _saved(self) -> list[Tensor]:
