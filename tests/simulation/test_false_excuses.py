@@ -6,7 +6,10 @@ import math
 
 import pytest
 
+from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.saves import Saves
+from shardline.protocol.coordinator_api import HostStatus
+from shardline.protocol.node_api import PutFragment
 from shardline.protocol.restore_api import GetManifestHeader
 from simulation.cases.test_outages import restart, step_of
 from simulation.cases.test_sick_hosts import SHAPE, crash_with_one_copy_of_step_3_on_host1
@@ -52,3 +55,38 @@ def test_a_change_of_leader_excuses_no_pin():
         assert not drill._holders()
 
     tell(script, Shape(domains=3, hosts=2))
+
+
+@pytest.mark.parametrize("hoards", [False, True])
+@pytest.mark.parametrize("host_is", ["silent", "back", "well"])
+def test_an_unmirrored_job_may_skip_only_while_a_silent_host_has_yet_to_seal(host_is, hoards, monkeypatch):
+    """Step 1 is being uploaded, and step 2 is the last that both hosts have sealed."""
+
+    def reports_step_3(sender, message):
+        saves = message.saves if sender == "agent@host1" and isinstance(message, HostStatus) else ()
+        reports.extend(each for each in saves if each.attempt.step == 3)
+        return len(reports) == 2
+
+    async def script(story):
+        story.start(*story.servers)
+        await asyncio.sleep(5)
+        actions = Action("snapshot", 2), Action("snapshot", 0.5), Action("snapshot", 0.5, waits=False)
+        later = Action("snapshot", 9.5, waits=False), Action("save", 999)
+        job = story.job(Action("restore"), *actions, *later, ranks=2, mirror=False, commit_every=1)
+        await story.until_sent(
+            lambda _, message: isinstance(message, PutFragment),
+            lambda: story.set_disks(story.cluster.nodes, is_hung=True),
+        )
+        await story.until_sent(reports_step_3, lambda: host_is == "well" or story.part((["host1"], ["coordinator0"])))
+        await asyncio.sleep(7)
+        assert job.outcomes.count("staged") == 5 + (host_is == "well")
+        if host_is == "back":
+            story.part()
+        await asyncio.sleep(3)
+        assert job.outcomes[-1].startswith("skipped") == (hoards or host_is == "silent")
+
+    reports, is_needless = [], hoards and host_is != "silent"
+    if hoards:
+        monkeypatch.setattr(snapshots, "needless", lambda *_: [])
+    with pytest.raises(AssertionError, match="needless skip") if is_needless else contextlib.nullcontext():
+        tell(script, Shape(domains=3, hosts=2, coordinators=1))
