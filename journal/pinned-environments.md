@@ -28,13 +28,14 @@ The tester had found that two guarded attributes made 2.6, 2.8 and 2.9 restore e
 |---|---|---|
 | 2.10 | **FSDP over tensor parallelism was saved in the wrong rows, in silence.** A DTensor states the order that it reads from its strided placements, and we applied both. | The order counts only beside plain placements, or if the tensor says that its strides are no order. |
 | 2.10 | **So was FSDP over a strided weight.** FSDP does not count strided cuts, and labels its own as a plain one that comes first. | We work out the label as that release does, and believe FSDP's own records. |
+| 2.8, 2.9 | **An uneven strided shard from `distribute_tensor` could be misplaced.** These cut all its pieces in one go. | We ask torch once how it cuts five rows. |
 | Before 2.12 | **A save after a failed one lost new entries,** since a rank caches its plan before the others have it. | The writer turns that cache off before 2.13. Clearing it after a failure would not do, since no hook tells a writer of one. |
 | 2.6 | `async_save` does not copy tensors that are on the host. | [The writer stages.](wrapper-tensors.md) |
 | Before 2.12 | FSDP keeps its records under another name, so ambiguous shards would be refused. | Both names are read. |
 | Before 2.12 | Importing a chunk of 1.3 GB took 4.0 GB, since `torch.load` reads the bytes even for the meta device. | Our unpickler makes the empty storage itself, and it takes 0.7 GB. |
 | Before 2.13 | `export --format dcp` said that DCP cannot hold float32, and `import` failed. The archive's reader has no `get_record_size`. | Python's `zipfile` gives the sizes there. |
 | Before 2.10 | An export held batches that it had written, through a cycle in `torch.save`. | A collection after each batch. |
-| 2.10 | A failed load said only "metadata is None". | The reader raises from its next hook. |
+| 2.9, 2.10 | A failed load said only "metadata is None". | The reader raises from its next hook. |
 | Before 2.10 | SWALR could not be saved, since its state has a function. | That entry is left out, as later releases do. |
 | Before 2.8 | An overlapped save raised, since nothing counts a storage's users. | The tensor is copied at once. |
 
@@ -44,3 +45,20 @@ FSDP2 of 2.6 cannot run a forward pass on the CPU at all. The tests patch three 
 
 ## Results
 
+These ran on the CPU with conda-forge's builds. *All* is every test that imports torch, apart from the trainers', and *most* leaves out those under torchrun and outside `tests/integration/torch`, except for imports and exports.
+Other work went on meanwhile, so the runs are of different commits. *Unrelated* failures came from that work, or from gloo's start.
+
+| Torch | Python, NumPy | Tests | Passed | Failed | The failures |
+|---|---|---|---|---|---|
+| 2.6.0 | 3.11, 1.26 | All, at first | 863 | 79 | Most used something that this torch lacks. |
+| | | Most, at last | 596 | 2 | Unrelated |
+| 2.7.1 | 3.12, 1.26 | Most | 596 | 5 | Two are unrelated. Three still fail, since its gloo cannot average HSDP's gradients. |
+| 2.8.0 | 3.12, 2.5 | All | 1,008 | 13 | Three are unrelated. The others led to the cure of uneven strided shards, or are faults of its `full_tensor` and its gloo. They were repeated only in part. |
+| 2.9.1 | 3.12, 2.5 | Most | 607 | 5 | Two are unrelated. Three were wrappers in `async_save`, which are cured. |
+| 2.10.0 | 3.12, 2.5 | All, at first | 964 | 16 | Among them the misplaced rows. |
+| | | Most, at last | 612 | 2 | Unrelated |
+| 2.11 | | Not run | | | |
+| 2.12.1 | 3.11, 2.4 | All | 1,019 | 3 | Unrelated |
+| 2.14.1 | 3.13, 2 | `make test-pythons` | 114 | 0 | |
+
+The unit tests and the round trips also pass under NumPy 1.26 with `NPY_PROMOTION_STATE=weak_and_warn`, which found no sum in our code whose type differs between NumPy 1 and 2.
