@@ -53,8 +53,8 @@ class Snapshots(Story):
         self.launches[1].commit_every = seconds
         return self
 
-    def doubt(self) -> Self:
-        return self.add(record.Raised(1, 0, None, "TimeoutError", "The outcome of step 3 cannot be known."))
+    def doubt(self, restore: int | None = None) -> Self:
+        return self.add(record.Raised(1, 0, restore, "TimeoutError", "The outcome of step 3 cannot be known."))
 
     def die(self) -> Self:
         return self.add(record.Gone(1, 0))
@@ -266,6 +266,7 @@ STORIES = {
         Snapshots().roll_back().add(record.Committed(1, 0, 2)).snapshot(1, 3),
     ),
     "an outcome in doubt after a fault": ("", Snapshots().begin_snapshot(3).suffer("pause", "host-1").doubt()),
+    "one that a restore raises": ("errors", Snapshots().begin_snapshot(3).suffer("pause", "host-1").doubt(0)),
     "one with no fault": ("errors", Snapshots().begin_snapshot(3).doubt()),
     "one that the rank has heard": ("errors", Snapshots().suffer("pause", "host-1").doubt()),
     "one whose commit was due before the rollback": (

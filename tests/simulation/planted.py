@@ -118,6 +118,9 @@ _SNAPSHOT_BUGS = {
     "timer-ignores-restores": Bug(
         "timer", "coordinator/launch/saves.py", {"restores = self.ledger.record.restores": "restores = 0"}
     ),
+    "late-commit-retires": Bug(
+        "timer|went back to", "coordinator/launch/uploads.py", {"(follows_a_failure or has_restored_since)": "follows_a_failure"}
+    ),
     "restore-discards-snapshots": Bug(
         "fifth promise", "coordinator/records/rules/pins.py", {"if pin.is_rewind and not pin.is_fruitless:": "if True:"}
     ),
@@ -158,6 +161,7 @@ _CASES |= planted_voters.CASES | serverless.CASES
 _CASES |= {  # Random seeds take minutes to find these.
     "stale-surveys-trusted": "test_fresh_surveys.py",
     "stranger-elected": "test_intruder.py",
+    "late-commit-retires": "test_raised_restores.py::test_only_a_rewind_ends_the_commit_that_a_timer_has_begun",
     "mirror-not-checked-on-arrival": "test_damaged_mirrors.py",
     **dict.fromkeys(["any-restore-will-do", "stale-job-takes-over", "retention-of-each-launch"], "test_first_save.py"),
 }

@@ -9,7 +9,7 @@ from shardline.lightning import LATEST
 from trainers import lightning_parts
 from trainers.lightning_loaders import LOADERS, Reading
 from trainers.lightning_parts import make_trainer
-from trainers.test_lightning_places import damage
+from trainers.test_lightning_places import is_no_worse
 
 job, parent_of_jobs = lightning_parts.job, lightning_parts.parent_of_jobs
 
@@ -48,4 +48,4 @@ def fit_and_save(loader, is_stock):
 def test_a_file_that_was_saved_after_fit_does_no_worse_than_without_shardline(job, loader):
     ours, theirs = (job(fit_and_save, loader, is_stock) for is_stock in (False, True))
     wanted, _ = job(fit, loader, 99, None)
-    assert ours == wanted or (loader != "plain" and theirs != wanted and damage(ours, wanted) <= damage(theirs, wanted))
+    assert ours == wanted or (loader != "plain" and is_no_worse(ours, theirs, wanted))

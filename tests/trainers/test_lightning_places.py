@@ -89,6 +89,12 @@ def damage(batches, wanted):
     return isinstance(batches[-1], str), (got - due).total() + (due - got).total()
 
 
+def is_no_worse(ours, theirs, wanted):
+    """Wrong rows are no better than an error, and an error is no better than wrong rows."""
+    (we_raise, our_rows), (they_raise, their_rows) = damage(ours, wanted), damage(theirs, wanted)
+    return theirs != wanted and we_raise == they_raise and our_rows <= their_rows
+
+
 def rows_in(batches):
     return Counter((each[0], row) for each in batches if not isinstance(each, str) for row in each[1])
 
@@ -100,7 +106,7 @@ def inexact_among(loader, cases):
             known[key] = unbroken(loader, case)
         if (ours := batches_of(loader, case)) != (wanted := known[key]):
             theirs = batches_of(loader, case, is_stock=True)
-            assert theirs != wanted and damage(ours, wanted) <= damage(theirs, wanted), (name, ours, theirs, wanted)
+            assert is_no_worse(ours, theirs, wanted), (name, ours, theirs, wanted)
             inexact.add(name)
     return inexact
 
