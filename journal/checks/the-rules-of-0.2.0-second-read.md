@@ -25,6 +25,7 @@ The question is whether a history that breaks a promise can pass the new check a
 | "outcome in doubt" | **Narrowed.** It also excused a restore that raised so. Any earlier fault of the launch counts as its cause, which is wide, but the error returns no step. | Ran |
 | "retry ahead of a rank" | Accepted. It needs the text, an earlier error and a rank that is late. | Read |
 | Lightning's comparison | **Narrowed.** Any wrong rows passed if Lightning's file raised. No case did that, and now both must raise or neither. | Ran, for the inexact cases |
+| The excuse for a skip beside a silent host | Accepted. It never ends if the other rank has died, but no snapshot can then be whole. | Read |
 | The models of retention | Accepted. They forbid more, and the bound on rescues grows only by steps that the rule keeps. | Read |
 | The travels between archives | Accepted. The rule lets more jobs in, and the check of what an archive may lose is new. | Read |
 | The excuses for readers of `"held"`, and "one outcome" | Accepted. They excuse less. | Read |
