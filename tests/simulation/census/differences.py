@@ -33,6 +33,10 @@ def kind_of(each):
             return "still waits, where the leader has counted earlier restarts' time"
         if any(_has_no_witness(launch) for launch in each.last_launches):
             return "still waits, since the record does not say who mirrors whom"
+        if not any(
+            answer.mark in launch.sequences for launch in each.last_launches for answer in launch.answers.values()
+        ):
+            return "still waits for two silent domains, where only the leader knows that nothing later was held"
         return UNEXPLAINED
     last = each.last or (0, 0)
     if last < leaders and any(launch.is_running and launch.epoch == leaders[0] for launch in each.last_launches):

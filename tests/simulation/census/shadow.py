@@ -46,7 +46,7 @@ class Comparison:
     last_launches: list = field(default_factory=list)
     """These two are the censuses for `first` and `last`."""
     is_failed: bool = False
-    """Whether some rank has heard that `first` failed or was skipped."""
+    """Whether some rank had heard by then that `first` failed or was skipped."""
 
 
 @contextlib.contextmanager
@@ -95,7 +95,7 @@ def shadowed():
         yield comparisons
     for run, each in done:
         tries = [version for version in _versions(world["history"], run) if _name(version) == each.first]
-        each.is_failed = bool(tries) and all(version.earliest_commit == math.inf for version in tries)
+        each.is_failed = bool(tries) and all(_had_failed(version, each.first_at) for version in tries)
         comparisons.append(each)
 
 
@@ -185,6 +185,11 @@ def _versions(history, run):
 
 def _name(version):
     return version.launch.epoch, version.step
+
+
+def _had_failed(version, time):
+    heard = (call.heard for call in version.calls if call.status in ("failed", "skipped"))
+    return version.earliest_commit == math.inf and min(heard, default=math.inf) <= time
 
 
 def _was_told(version, *statuses):
