@@ -22,7 +22,7 @@ It deletes the distinction between commits that a restore may end and those that
 | Timers ignore restores altogether | Not built. A job that has rolled back from NaN and then trains for long would have that state committed as its latest step. |
 | **A snapshot that is taken when a commit is due counts as begun** | Chosen. The race between the restore and the last host no longer decides anything. `test_a_job_that_restores_after_every_snapshot_still_commits` has one host 0.1 s late. |
 
-**The cost.** After a rollback without `rewind=True`, a commit that had begun or was due becomes the latest step. That already happened if it ended a moment before the restore. It counts as a rescue, so it does not retire the step that the job went back to. And a restore no longer frees a commit that stands still, which now ends at its deadline like any other.
+**The cost.** After a rollback without `rewind=True`, a commit that had begun or was due becomes the latest step. That already happened if it ended a moment before the restore. It counts as a rescue, and does not retire the step that the job went back to. At first only its being a rescue spared that step, and a second reader showed that this fails with `keep_last=1` if the step is a rescue too. And a restore no longer frees a commit that stands still, which now ends at its deadline like any other.
 
 ## Copies and imports
 

@@ -10,6 +10,7 @@ from shardline.agent.save.upload import Uploader
 from shardline.agent.server import Conversation
 from shardline.errors import UnavailableError
 from shardline.protocol import agent_api as api
+from simulation.cases.test_late_commits import delay_uploads
 from simulation.cases.test_outages import change_leader, cut_off, flush, restart, step_of, warnings_of
 from simulation.cases.test_serving import heal, raise_in_a_restore_unheard
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
@@ -18,6 +19,7 @@ from simulation.history import History
 from simulation.outages import begin_outage, end_outage
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
+from simulation.serverless.story import tell
 from simulation.worker import Worker as SimulatedWorker
 
 SHAPE = Shape(domains=3, hosts=2, is_warm=False)
@@ -321,3 +323,18 @@ def test_a_rollback_returns_on_full_disks() -> None:
         heal(cluster)
 
     play(script, SHAPE)
+
+
+def test_a_commit_that_outlives_a_rollback_spares_the_rescue_that_the_job_went_back_to(monkeypatch):
+    async def script(story):
+        delay_uploads(monkeypatch, {3: 20})
+        first = story.job(Action("save"), Action("snapshot"), FOR_GOOD, keep_last=1)
+        await outcomes(first, 2)
+        first.kill()
+        await asyncio.sleep(30)
+        actions = Action("restore"), Action("snapshot", 12), Action("restore", 5), FOR_GOOD
+        job = story.job(*actions, commit_every=10, keep_last=1)
+        await asyncio.sleep(90)
+        assert story.restored(job) == [2, 2] and story.steps() == [1, 2, 3]
+
+    tell(script)
