@@ -93,6 +93,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [A fence ends no snapshot](fences-end-no-snapshot.md)
 - [Giving a snapshot up](giving-a-snapshot-up.md)
 - [No read and no copy ends uncommitted work](reads-end-no-work.md)
+- [Could a restart choose its step from what the holders say?](a-census-of-the-holders.md)
 - [`held` is said only when it is known](held-only-when-known.md)
 - [Five losses that are limits, and why](limits-of-snapshots.md)
 

@@ -110,12 +110,15 @@ def test_a_rank_warns_once_for_each_divergence_even_if_it_hears_a_commit_again(c
     assert [each.split(",")[0] for each in caplog.messages] == ["Step 2 is committed", "Step 5 is committed"]
 
 
-def test_a_run_that_is_begun_again_does_not_go_back_to_the_experiment_before():
+@pytest.mark.parametrize("is_same_process", [False, True])
+def test_a_run_that_is_begun_again_does_not_go_back_to_the_experiment_before(is_same_process):
     job = Job(keep_last=3)
     job.commit(1, 200)
     rules.begin_launch(job.run, "again", 1, False, ())
     job.launch.token, job.run.launches[1].token, job.launch = "old", "job", job.run.launches[1]
-    job.intent = job.intent._replace(overwrite=True)
+    job.intent = job.intent._replace(
+        overwrite=True, resumed=[(job.run.launches[0].last_commit.point,) * is_same_process]
+    )
     job.commit(-5)
     assert newest_sound(job.run) is None
 

@@ -22,6 +22,8 @@ def kind_of(each):
         return WRONG[0]
     if each.first_at and first == leaders:
         return SAME
+    if each.is_apart and each.want == "commit":
+        return "a reader with a coordinator of its own gets the last commit"
     if each.last == each.leaders:
         return "sooner, and the run then went on" if first < leaders else "sooner, and that step was then lost"
     if isinstance(each.last, Wait):

@@ -47,6 +47,8 @@ class Comparison:
     """These two are the censuses for `first` and `last`."""
     is_failed: bool = False
     """Whether some rank had heard by then that `first` failed or was skipped."""
+    is_apart: bool = False
+    """Whether a reader's own coordinator has answered, and not the run's leader."""
 
 
 @contextlib.contextmanager
@@ -78,6 +80,7 @@ def shadowed():
             is_offer = isinstance(found, Offer)
             step = (found.lender.ledger.record.epoch, found.snapshot.attempt.step) if is_offer else _latest(own.run)
             each.leaders, each.leaders_at = step, time
+            each.is_apart = not getattr(own._records, "is_leader", True)
             done.append((own.run.name, pending.pop(key)))
             choice.is_compared = False  # The leader goes on looking until the rescue has ended.
         return found
