@@ -45,6 +45,13 @@ A trainer's files keep rank 0's bookkeeping, so an adapter must not be refused f
 - Some restores that gave the right value by a guess are refused: an object of the program's own class that differs by stage, on another layout, and a rank with differing values that also restores a tensor which only another rank saved. Under DCP some rank gets another's value in each of these.
 - A plain value outside objects is stored once for each rank, and a restore on another layout fetches all those copies. That was so within objects already. It has not been measured on a large job.
 
+A save costs no more than it did. Two ranks took 60 snapshots each of 800 tensors, a scheduler and a step count that passed 2^8, 2^16 and 2^32, on four cores of a busy machine. The versions took turns, three times each. The stall is the slower rank's median. The leader planned once in every run. 09a6c82a stored all plain values for each rank already if the state had any object, so only the second state has changed.
+
+| State | Stall, 09a6c82a | Stall, now | Planning, 09a6c82a | Planning, now |
+|---|---|---|---|---|
+| Objects, with AdamW | 18.6, 18.0, 21.4 ms | 17.9, 17.8, 18.4 ms | 24, 24, 36 ms | 24, 40, 24 ms |
+| Plain dicts, with no optimizer | 5.3, 4.8, 4.9 ms | 5.7, 4.8, 5.0 ms | 27, 15, 26 ms | 26, 15, 16 ms |
+
 ## Other readers
 
 At first only PyTorch's Checkpointer compared the copies, and every other reader got any rank's in silence. The rule now lies below the adapters, in `state/differing.py`, and `torch/differing.py` adds only the schedulers.
@@ -54,6 +61,8 @@ At first only PyTorch's Checkpointer compared the copies, and every other reader
 - **An export** writes the lowest rank's copy and names the others as left out. A refusal would leave a pipeline with no backup.
 
 That work found two more bugs. "The lowest rank's copy" was the one whose bytes came first in any entry, so an object in `may_differ` could get a mix of ranks. And a rank's entry holds all its values, so one type that the reader had not registered failed a restore which did not ask for it.
+
+An independent tester met the first of those too, and found that `may_differ` gave a dict only the keys that all ranks had. A history that rank 0 alone had kept came back empty. Such a branch now gets one rank's keys, unless it holds tensors or the state names one of the keys.
 
 ## Format 2
 
