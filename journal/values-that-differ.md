@@ -56,7 +56,7 @@ A save costs no more than it did. Two ranks took 60 snapshots each of 800 tensor
 
 At first only PyTorch's Checkpointer compared the copies, and every other reader got any rank's in silence. The rule now lies below the adapters, in `state/differing.py`, and `torch/differing.py` adds only the schedulers.
 
-- **The plain and JAX Checkpointers** follow it. Most of their restores list no names, so a rank that asks for a plain value first reads one rank's entry of the tree, which shows whether there are copies. The marker that the leader reads would have been cheaper to look for, but the steps of 09a6c82a have copies without it.
+- **The plain and JAX Checkpointers** follow it. Most of their restores list no names, so a rank that asks for a plain value first reads one rank's entry of the tree, which shows whether there are copies. The marker that the leader reads would have been cheaper to look for, but the steps of 09a6c82a have copies without it. On four ranks with 800 small tensors in a folder, that read took a restore from 94 to 108 ms, by the medians of 20 each in turn.
 - **`dcp.load`** stays as it was, since [DCP's own files](as-with-pytorch-s-files.md) give any rank's copy too.
 - **An export** writes the lowest rank's copy and names the others as left out. A refusal would leave a pipeline with no backup.
 
