@@ -51,6 +51,12 @@ In `tests/unit/test_doubts.py`, a run makes 1,489 commits in as many launches, w
 
 **A wrong guess.** A `copy` below an archive's latest seemed to need no doubt, since the manual said that retention takes such a step first. The simulator's travels found otherwise in 2 of 200 fresh seeds: the step came from a third store, and the archive's own store, which had never had it, retired it. Such a step now stays.
 
+## What testers found
+
+- **The job that rewound was never warned.** Its constructor had looked before the rewind, the archivist wrote only to the agent's log, and the next job found the bond unbroken. The archivist's report now carries the warning to rank 0. That also covers a loss or a backup under a running job.
+- **A small archive filled up with no word of why.** A failed copy now names the steps in doubt and `rm`. It does so for any failure but a refusal once the archive has been read, since each kind of store reports a lack of room in its own way.
+- **The step that a rewind went to lost its doubt,** but only if it was copied again before the next commit. Nothing was lost, since the store had just shown that it had the step. It now keeps the mark, so the manual's rule has no exception.
+
 ## `rm --lost` of the latest
 
 It made the newest step the latest that no rewind had gone past. A step that `copy` had brought back counted as such a one, so a job passed over it. Nothing tells whether the operator wants that step, so the verb now asks for a `rewind` if the highest remaining step is of either kind. That rewind costs the archive nothing any more.

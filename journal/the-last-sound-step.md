@@ -85,6 +85,7 @@ It is the newest commit with no NaN, but one that the run has gone back from com
 
 - A step that was copied in below the latest counts by its number, since its serial is the newest whatever its age. That is how an archive gets the sound step that fell between two of its copies. Marking it as spared for a trainer would have been shorter, but a plain `copy` would then have kept it for good.
 - A rewind to "sound" first waits for a dead job's rescue, which other rewinds do not. Otherwise a script with that call would discard a good snapshot at every restart.
+- One that finds the latest step sound is not noted as a rewind to that step. At first it was, and an operator who later named the step was refused for a rewind that had gone nowhere. A rewind to a number is noted even then, since that script would discard its progress at the next start.
 - It may go back to one step many times without `overwrite`, since it passes over nothing but NaNs.
 - A run has one checkpoint for each step, so a save with NaNs can replace a sound one. That fails only if no other is sound. Refusing it always would break programs that save a step twice, and refusing a snapshot would break the promise that a held one is committed.
 - Each such commit tells the ranks of its NaNs, and each rank decides that it is the first. A rank hears only of the last background commit, so it could miss a warning that the leader gave once.

@@ -177,6 +177,13 @@ def test_a_rewind_leaves_the_archive_its_steps_until_they_are_saved_again(store,
     assert steps_of(archive) == [10, 30, 50, 60, 70]
 
 
+def test_the_step_of_a_rewind_stays_too_if_it_is_copied_again(store, archive):
+    catch_up(rewound(job(store, 20, 30, archive=archive), 10), archive)
+    assert steps_of(archive) == [20, 30, 10]
+    job(store, 40, 50, 60, 70, archive=archive)
+    assert sorted(steps_of(archive)) == [10, 20, 30, 50, 60, 70]
+
+
 def test_a_run_that_was_rewound_and_tidied_is_not_behind(store, archive):
     remove(rewound(job(store, 20, 30, archive=archive), 10), 20, 30)
     assert steps_of(catch_up(job(store, 11), archive)) == [10, 20, 30, 11]

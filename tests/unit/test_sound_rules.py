@@ -86,6 +86,20 @@ def test_a_run_may_go_back_to_its_sound_step_each_time_it_diverges():
     rules.rewind(job.run, 1, False, is_sound=True)
 
 
+@pytest.mark.parametrize("by_an_operator", [False, True])
+def test_a_rewind_that_finds_the_latest_step_sound_bars_no_later_one(by_an_operator):
+    job = Job()
+    job.commit(1)
+    if by_an_operator:
+        rules.rewind(job.run, 1, False, is_sound=True)
+        assert not job.run.rewinds
+    else:
+        assert job.restore_sound(rewinds=True) == (1, None)
+        job.commit(2)
+    rules.rewind(job.run, 1, False)
+    assert 1 in job.run.rewinds
+
+
 def test_a_rewind_that_finds_no_sound_step_changes_nothing():
     job = Job()
     job.commit(-1, -2)

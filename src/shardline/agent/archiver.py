@@ -69,6 +69,10 @@ class Archiver:
         self._tried_earlier: set[int] = set()
         """The identities of the steps that have had their try since the last pass over them ended."""
         self._earlier_news = ""
+        self._doubt = self._checked_doubt = ""
+        """The warnings of the last offer that had one, and of the last check, which the job has from its answer."""
+        self._doubted = ""
+        """Names the archive's steps in doubt, if this try has read it. They may be why it has no room."""
         self._job: CheckpointCopy | None = None
         self._trying: asyncio.Task[int] | None = None
         self._helping: asyncio.Task[Any] | None = None
@@ -154,12 +158,20 @@ class Archiver:
             async with archive.connect() as leader:
                 theirs = await leader.call(GetHistory(run, will_write=True), History)
         ours = await self._leader.call(GetHistory(run), History)
+        self._checked_doubt = doubt = self._warning(ours, theirs)
         if reason := ours.why_behind(theirs):
             if self.settings.overwrite:  # only a job that saves takes the archive's run over
-                return ArchiveChecked(False, ours.doubt_about(theirs))
+                return ArchiveChecked(False, doubt)
             raise InvalidInputError(reason)
         is_behind = bool(ours.latest and (not theirs.latest or ours.latest.identity != theirs.latest.identity))
-        return ArchiveChecked(is_behind or bool(ours.lacking_in(theirs)), ours.doubt_about(theirs))
+        return ArchiveChecked(is_behind or bool(ours.lacking_in(theirs)), doubt)
+
+    def _warning(self, ours: History, theirs: History) -> str:
+        doubt = ours.doubt_about(theirs)
+        return doubt and f"The archive at {self.settings.store} keeps more than retention would. {doubt}"
+
+    def _describe(self, cause: Exception) -> str:
+        return str(cause) if isinstance(cause, RefusedError) else f"{cause} {self._doubted}".strip()
 
     async def _prepare(self, archive: Archive) -> None:
         """Only once, since a folder that goes missing later is more likely unmounted than meant to be made anew.
@@ -195,7 +207,7 @@ class Archiver:
                 if cause:
                     self._failed_at, self._due_at = clock.now(), clock.now() + _PAUSE_SECONDS
                 if self._is_archivist():
-                    before, news = self._view, f"fails, and is tried again. {cause}" if cause else ""
+                    before, news = self._view, f"fails, and is tried again. {self._describe(cause)}" if cause else ""
                     await self._report(identity, news, isinstance(cause, RefusedError))
                     await self._changed.until(partial(self._has_moved_on, before), _LOOK_SECONDS)
             if self._owes_earlier() and not self._is_urgent():  # one turn, even if the next latest is due already
@@ -212,7 +224,8 @@ class Archiver:
         tried = len(self._tried_earlier)
         _, cause = await self._try(self._copy_earlier, 0)
         if cause:
-            self._earlier_news = f"The archive at {self.settings.store} may lack a step that it should have. {cause}"
+            why = self._describe(cause)
+            self._earlier_news = f"The archive at {self.settings.store} may lack a step that it should have. {why}"
             self._is_final = isinstance(cause, RefusedError | DataLossError)
             log.warning("Run %r: %s", self._launch.run, self._earlier_news)
         # One step that fails must not bar the others. If the archive is down, the next try fails before it picks one.
@@ -235,7 +248,7 @@ class Archiver:
         began, is_slow = clock.now(), False
         if self._trying and not (await asyncio.wait([self._trying], timeout=_LOOK_SECONDS))[0]:
             return latest, silent
-        self._job = None
+        self._job, self._doubted = None, ""
         self._trying = trying = asyncio.create_task(copy())
         while not (await asyncio.wait([trying], timeout=_LOOK_SECONDS))[0]:
             self._busy_at, job = clock.now(), self._job
@@ -264,7 +277,7 @@ class Archiver:
         trouble = news and f"The archive at {self.settings.store} {news}"
         if trouble:
             log.warning("Run %r: %s", self._launch.run, trouble)
-        report = api.ReportArchive(self._launch, self._agent, identity, trouble, is_refusal)
+        report = api.ReportArchive(self._launch, self._agent, identity, trouble, is_refusal, self._doubt)
         with contextlib.suppress(ShardlineError):  # the next try reports again
             await self._leader.call(report, Done)
 
@@ -298,10 +311,11 @@ class Archiver:
         terms = Terms("archive" if step is None else "earlier", clock.new_id() or 1, theirs.last_offer, overwrite)
         await self._leader.call(api.NoteOffer(self._launch, self._agent, terms.id, terms.seen), Done)
         before = await self._leader.call(GetHistory(run), History)
-        identity = await while_pinned(self._leader, run, step, partial(self._copy, target, terms, before))
-        if doubt := before.doubt_about(theirs):
+        self._doubted = before.describe_doubted(theirs)
+        if doubt := self._warning(before, theirs):
             log.warning("Run %r: %s", run, doubt)
-        return identity
+            self._doubt = "" if doubt == self._checked_doubt else doubt
+        return await while_pinned(self._leader, run, step, partial(self._copy, target, terms, before))
 
     @contextlib.asynccontextmanager
     async def _target(self) -> AsyncIterator[End]:

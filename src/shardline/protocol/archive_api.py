@@ -80,6 +80,8 @@ class ReportArchive(Message):
     """That of the checkpoint whose try has ended, or 0 if the try goes on."""
     trouble: str
     is_refusal: bool = False
+    doubt: str = ""
+    """Why the archive has last begun to keep more than retention would, unless the job heard that as it started."""
 
 
 class ReportEarlier(Message):

@@ -39,7 +39,7 @@ def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: flo
     except ShardlineError as error:
         raise type(error)(f"The archive at {settings.store} cannot be used. {error}") from None
     if checked.warning and link.protocol.member.rank == 0:
-        log.warning("The archive at %s keeps more than retention would. %s", settings.store, checked.warning)
+        log.warning("%s", checked.warning)
     return checked.is_behind
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-from harness import eventually, tensor_of
+from harness import eventually, split, tensor_of
 from hosted import Hosted
 from open_bugs import beside_a_control, demand
 
@@ -238,6 +238,26 @@ def test_a_job_restarts_while_its_archive_is_full(folder, small_disk, caplog, is
         eventually(lambda: "No space left" in caplog.text)
         filler.unlink()
     assert steps_in(archive)[-1] == 2
+
+
+def test_a_job_that_rewinds_hears_what_its_archive_keeps_and_so_does_one_that_finds_it_full(folder, small_disk, caplog):
+    options = {"hosts": 1, "archive": (archive := small_disk / "archive"), "archive_every": 0}
+    with folder.launch("run", 2, **options) as job:
+        for step in 1, 2:
+            job.commit(step)
+            eventually(lambda step=step: step in steps_in(archive))
+    with folder.launch("run", 2, **options) as job:
+        job.each(lambda ckpt: ckpt.restore({"w": split(tensor_of(0), ckpt.rank, 2)}, 1, rewind=True))
+        job.commit(3)
+    (warning,) = (each for each in caplog.messages if "keeps more than retention would" in each)
+    named = "steps in doubt (1, 2) take room there until `shardline rm`"
+    assert named in warning
+    filler = fill(small_disk)
+    with folder.launch("run", 2, **options) as job:
+        assert job.restore_tensor(tensor_of(3))[0] == 3
+        job.commit(4)
+        eventually(lambda: any("No space left" in each and named in each for each in caplog.messages))
+        filler.unlink()
 
 
 def test_a_full_archive_still_refuses_a_store_that_lacks_its_run(folder, small_disk):

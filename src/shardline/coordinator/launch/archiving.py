@@ -70,6 +70,7 @@ class Archiving:
         self._archivist = self._archived = self._settled = 0
         self._is_closing = self._is_refused = self._is_inherited = False
         self._earlier, self._earlier_trouble = 0, ""
+        self._doubt = ""
         self._is_asked = self._is_final = False
         self._occasion: object = None
         self._dealing: _Dealing | None = None
@@ -99,6 +100,7 @@ class Archiving:
             earlier=self._earlier,
             is_inherited=self._is_inherited,
             is_writer=self._is_writer,
+            doubt=self._doubt,
         )
 
     async def serve(self, request: api.Request) -> Message:
@@ -179,7 +181,7 @@ class Archiving:
 
     async def _take_report(self, report: api.ReportArchive) -> None:
         self._require_archivist(report.agent)
-        launch = self._ledger.launch
+        launch, self._doubt = self._ledger.launch, report.doubt
         if abridge(report.trouble) != self._ledger.record.archive_trouble:
             log.warning("Run %r: %s", launch.run, report.trouble or "The archive works again.")
             await self._records.update(

@@ -50,6 +50,12 @@ def keep_for_good(run: Run, checkpoints: Iterable[Checkpoint], listed: Collectio
     _doubt(run, {each.serial: each.identity in listed for each in checkpoints})
 
 
+def pass_on(run: Run, old: Checkpoint, new: Checkpoint) -> None:
+    """A step that is copied anew stays in doubt, so that what the archive keeps does not depend on a copy's timing."""
+    if old.serial in run.doubted:
+        run.doubted[new.serial] = run.doubted.pop(old.serial)
+
+
 def _doubt(run: Run, more: dict[int, bool]) -> None:
     doubted = run.doubted | more
     run.doubted = {each.serial: doubted[each.serial] for each in run.checkpoints if each.serial in doubted}
