@@ -30,7 +30,7 @@ In the storms it decided over 1 s sooner in 797 restores, over 9 s in 503, and o
 
 In the drills, three restores waited where only the leader knew that nothing later had been held (seeds 2030, 2144 and 2192). In seed 2017, a host answered with a part that it failed later. So an answer must bind the host to keep what it has named.
 
-SERVERLESS
+In 200 seeds with no servers, 772 of 870 restores got the same step, and 44 fell into the classes above. The other 54 were plain restores of a reader with a coordinator of its own, which sees only commits by design.
 
 ## Two seeds that were open
 

@@ -5,6 +5,7 @@ from typing import Any
 
 from shardline.coordinator.records import retention, rules
 from shardline.format.records import Attempt, Checkpoint, ResumePoint, RetentionChange, Run
+from shardline.format.segments import Segment
 
 _tokens = count()
 
@@ -39,7 +40,8 @@ class Writer:
         for step in steps:
             serial = self.open(step)
             assert serial is not None
-            self.finish(Checkpoint(serial, step, self.launch.epoch, 1, 1, (), at, is_rescue=is_rescue))
+            manifest = (Segment(serial, 1, 1, 0),)
+            self.finish(Checkpoint(serial, step, self.launch.epoch, 1, 1, manifest, at, is_rescue=is_rescue))
         return self
 
     def finish(self, checkpoint: Checkpoint) -> None:

@@ -71,12 +71,13 @@ def test_a_commit_returns_while_the_interrupted_program_has_the_lock_of_its_log(
     logging.getLogger("shardline").addHandler(handler)
     try:
         with healthy.launch(secrets.token_hex(8), 2, save_deadline=30) as job:
-            other = in_background(lambda: job.ranks[1].commit(1, {"seed": 1}))
+            warned_of = {"w": np.full(2, np.nan)}
+            other = in_background(lambda: job.ranks[1].commit(1, warned_of))
             assert handler.lock
             with handler.lock:
-                job.ranks[0].commit(1, {"seed": 0})
+                job.ranks[0].commit(1, warned_of)
             other.result(PATIENCE)
-        eventually(lambda: written.getvalue().count("'seed' differs") == 2)
+        eventually(lambda: written.getvalue().count("Step 1 is committed") == 2)
     finally:
         logging.getLogger("shardline").removeHandler(handler)
 

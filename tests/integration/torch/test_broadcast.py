@@ -26,10 +26,10 @@ from integration.torch.oracle import portrait
 from shardline import DataLossError, InvalidInputError, NotFoundError, PerRank, Shard, UnavailableError
 from shardline.torch import Checkpointer
 from shardline.torch.broadcast import ring, shares
+from shardline.torch.broadcast.reading import Broadcast
 from shardline.torch.broadcast.votes import Votes
 from shardline.torch.insides import store_of
 from shardline.worker.restore.blocks import RestoreTarget
-from shardline.worker.restore.pinned import Pinned
 
 
 def on_hosts(cluster, numbers, work):
@@ -195,18 +195,18 @@ def test_one_rank_s_error_is_raised_on_all_and_they_can_try_again(healthy):
 
 def read_a_snapshot_and_lose_it(store, run, hosts, holder):
     """Rank 1 learns of the loss while rank 0 waits for it in a vote."""
-    marks, agree, expect = store_of(dist.group.WORLD), Votes.agree, Pinned.expect
+    marks, agree, meet = store_of(dist.group.WORLD), Votes.agree, Broadcast._meet
 
     def mark_and_agree(votes):
         marks.set("has planned", "")
         agree(votes)
 
-    def lose_the_holder(pinned, flat):
+    def lose_the_holder(broadcast, pinned, tensors):
         if dist.get_rank() == 1 and pinned.step == 2:
             marks.wait(["has planned"])
             os.kill(holder, signal.SIGSTOP)
             pinned.settle()
-        expect(pinned, flat)
+        return meet(broadcast, pinned, tensors)
 
     def restored():
         step = reader.restore(state := {"w": torch.zeros(500)}, "held", broadcast=True)
@@ -214,7 +214,7 @@ def read_a_snapshot_and_lose_it(store, run, hosts, holder):
 
     with Checkpointer(store, run, host=hosts[dist.get_rank()], read_only=True, timeout=PATIENCE) as reader:
         first = restored()
-        with mock.patch.object(Votes, "agree", mark_and_agree), mock.patch.object(Pinned, "expect", lose_the_holder):
+        with mock.patch.object(Votes, "agree", mark_and_agree), mock.patch.object(Broadcast, "_meet", lose_the_holder):
             return first, restored()
 
 

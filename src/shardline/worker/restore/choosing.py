@@ -76,6 +76,13 @@ class Chooser:
         finally:
             self._link.locked(self._link.protocol.end_description)
 
+    def count_a_failure(self) -> None:
+        """A restore that follows `describe` has been counted by that."""
+        if not self._described:
+            self._link.protocol.begin_restore()
+            self._has_raised = True
+            self._link.locked(self._link.protocol.end_description)
+
     def follow(self, restore: Callable[[], T], every: int) -> Iterator[T]:
         """Have each call of `restore` read the follower's next step, and yield what it returns."""
         if self._link.protocol.member.follows:
