@@ -12,6 +12,8 @@ Writing the old format instead would lose fields that only the old release has. 
 
 **What is left.** A verb that changes the run, or a reader, still raises the format if it cannot reach the old job. So does a new job, which takes the run over.
 
+**Later.** A tester found that `export` had never been among those verbs, since it reads through a Checkpointer. So an export before an upgrade closed the way back, and one from a running job's archive ended its archiving. Now any reader of one rank leaves an older format alone until it calls `keep`. A reader of several ranks still writes, since without a shared launch its ranks could get different steps, and could keep none. The changelog says to upgrade the job first.
+
 **Test.** `tests/integration/hosted/test_mixed_releases.py`.
 
 **Cost.** Until a run has the new format, retention can delete a step under `verify`, `export` or `copy`, which then fail.

@@ -34,18 +34,21 @@ async def reach_leader(objects: Objects, run: str, is_needed: bool) -> LeaderCli
     return None
 
 
+def is_of_older_format(entry: Entry) -> bool:
+    """Any record that we write, even of a pin, would shut that release out of the run."""
+    return entry.format < RECORD_FORMAT
+
+
 def has_older_job(entry: Entry) -> bool:
     """Whether a job of an earlier release may be running. It could not read a record that we write."""
     writers = (each for each in entry.run.launches if not (each.read_only or each.has_ended))
-    return entry.format < RECORD_FORMAT and any(
-        each.adopted or each.epoch >= entry.run.writer_epoch for each in writers
-    )
+    return is_of_older_format(entry) and any(each.adopted or each.epoch >= entry.run.writer_epoch for each in writers)
 
 
 async def refusal_by_older_job(entry: Entry, passes_silence: bool) -> VersionError | None:
     """Return one if a leader of an earlier release serves a launch, or may do so out of our reach."""
     seat, is_in_use = unpack_seat(entry.seat), any(not each.has_ended for each in entry.run.launches)
-    if entry.format < RECORD_FORMAT and is_in_use and seat:
+    if is_of_older_format(entry) and is_in_use and seat:
         try:
             await door.hail(seat, _HAIL_SECONDS)
         except UnavailableError as error:

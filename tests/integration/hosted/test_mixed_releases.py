@@ -4,9 +4,10 @@ from pathlib import Path
 
 import msgspec
 import pytest
-from harness import PATIENCE
+from harness import PATIENCE, tensor_of
 
 from shardline import Admin
+from shardline.admin.transfer.exporting import exporting
 from shardline.errors import VersionError
 from shardline.format.run_log import pack_entry
 from shardline.hosting.visiting import refusal_by_older_job
@@ -28,9 +29,32 @@ def test_verbs_that_only_read_leave_its_format(folder, tmp_path):
     entry, admin = age(folder), Admin(folder.store)
     assert not admin.verify("run").damaged
     admin.copy("run", to=tmp_path / "copy")
+    with exporting(str(folder.store), "run", None, PATIENCE, lambda *_: None) as exporter:
+        assert exporter.step == 1
     assert folder.entry("run") == entry
     admin.keep("run", 1)
     assert folder.entry("run").format > 6
+
+
+@pytest.mark.parametrize("then", ["it keeps the step", "a job goes on"])
+def test_so_does_a_reader_of_one_rank(folder, then):
+    with folder.launch("run", 1, hosts=1) as job:
+        job.commit(1)
+    folder.stop_agents()
+    entry = age(folder)
+    with folder.launch("run", 1, hosts=1, read_only=True) as reader:
+        for _ in range(2):
+            step, tensor = reader.restore_tensor(tensor_of(1))
+            assert step == 1 and (tensor == tensor_of(1)).all()
+        assert folder.entry("run") == entry
+        if then == "it keeps the step":
+            reader.each(lambda ckpt: ckpt.keep(1))
+            assert folder.entry("run").run.kept_steps == [1]
+        else:
+            with folder.launch("run", 1, hosts=1, site="other") as job:
+                job.restore_tensor(tensor_of(1))
+                job.commit(2)
+                assert reader.restore_tensor(tensor_of(2))[0] == 2
 
 
 def test_a_verb_changes_nothing_under_that_release_s_job(folder, monkeypatch):
