@@ -28,7 +28,7 @@ class Soundness:
             if before.checkpoints and new.beginning != before.checkpoints[-1].beginning and version:
                 restores = (each for each in self._history.restores if each.launch is version.launch)
                 if not version.launch.overwrite or any(
-                    each.version and each.number < new.restores for each in restores
+                    each.version and each.version.step <= new.step and each.number < new.restores for each in restores
                 ):
                     yield f"{version} is said to begin the run again"
             for gone in (each for each in before.checkpoints if each not in run.checkpoints and each.step != new.step):
