@@ -235,6 +235,53 @@ def a_split_optimizer_resumes():
     assert weights_of(fit(WithZero(seed=1), 2)) == weights_of(fit(WithZero(), 2, is_stock=True))
 
 
+class Anchored(torch.optim.SGD):
+    """Its state starts from a teacher's weights, and moves away from them."""
+
+    def __init__(self, parameters, teacher):
+        super().__init__(parameters, 0.1)
+        self.state[self.param_groups[0]["params"][0]]["anchor"] = teacher
+
+    def step(self, closure):
+        for state in self.state.values():
+            state["anchor"] = state["anchor"] + 1
+        return super().step(closure)
+
+
+class LoadsInPlace(Anchored):
+    def load_state_dict(self, state):
+        self.state_dict()["state"][0]["anchor"].copy_(state["state"][0]["anchor"])
+
+
+class Student(Net):
+    def __init__(self, make_optimizer):
+        super().__init__()
+        self.teacher, self.make_optimizer = torch.zeros(3), make_optimizer
+
+    def configure_optimizers(self):
+        return self.make_optimizer([self.head.weight], teacher=self.teacher)
+
+
+def teacher_and_anchor(make_optimizer, is_sharded):
+    fit(Student(make_optimizer), 1, is_sharded=is_sharded)
+    model = fit(Student(make_optimizer), 2, is_sharded=is_sharded)
+    (optimizer,) = model.trainer.optimizers
+    return model.teacher[0].item(), getattr(optimizer, "optim", optimizer).state[model.head.weight]["anchor"][0].item()
+
+
+@pytest.mark.parametrize(
+    ("make_optimizer", "is_sharded", "teacher"),
+    [
+        (Anchored, False, 0),
+        (Anchored, True, 0),
+        (partial(ZeroRedundancyOptimizer, optimizer_class=Anchored), False, 0),
+        (LoadsInPlace, False, 4),
+    ],
+)
+def test_only_the_optimizer_s_own_code_may_change_a_teacher(job, make_optimizer, is_sharded, teacher):
+    assert job(teacher_and_anchor, make_optimizer, is_sharded) == (teacher, 8)
+
+
 @pytest.mark.parametrize(
     ("case", "ranks"),
     [

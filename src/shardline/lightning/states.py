@@ -18,12 +18,14 @@ from typing import Any
 import torch
 from lightning.fabric.utilities import move_data_to_device
 from torch.nn.parameter import is_lazy
+from torch.utils._pytree import tree_map_only
 from torchmetrics import Metric
 
 from shardline import InvalidInputError, PerRank, Pinned, State, UnavailableError
 from shardline.lightning.batches import ORDER, common_order, on_another_world_size
 from shardline.lightning.keys import KEYS, Keys
 from shardline.torch import Checkpointer, modules
+from shardline.torch.copies import Copies
 from shardline.torch.modules import parameter_names, unwrapped_state
 from shardline.torch.tensors import dtype_named
 
@@ -101,16 +103,37 @@ def unsynchronized(module: torch.nn.Module, may_thaw: bool) -> list[str]:
 
 
 @contextlib.contextmanager
-def _as_strict_as_it_asks(module: Any) -> Iterator[None]:
-    """A restore loads a module's whole `state_dict()` strictly, but that may leave out a part, such as a frozen one."""
-    own = {key: each for key, each in vars(module).items() if key == "load_state_dict"}
-    if not module.strict_loading:
-        module.load_state_dict = partial(module.load_state_dict, strict=False)
+def _with_method(owner: Any, name: str, method: Any) -> Iterator[None]:
+    own = {key: each for key, each in vars(owner).items() if key == name}
+    vars(owner)[name] = method
     try:
         yield
     finally:
-        vars(module).pop("load_state_dict", None)
-        vars(module).update(own)
+        vars(owner).pop(name, None)
+        vars(owner).update(own)
+
+
+def _as_strict_as_it_asks(module: Any) -> contextlib.AbstractContextManager[None]:
+    """A restore loads a module's whole `state_dict()` strictly, but that may leave out a part, such as a frozen one."""
+    if module.strict_loading:
+        return contextlib.nullcontext()
+    return _with_method(module, "load_state_dict", partial(module.load_state_dict, strict=False))
+
+
+def _giving_copies(optimizer: Any) -> contextlib.AbstractContextManager[None]:
+    """Have the restore fill copies, as a file has, since a fresh state may share memory with any of the program's.
+
+    Only the first `state_dict()` gives them. The optimizer's loading code may ask for its own tensors.
+    """
+    if getattr(optimizer.state_dict, "__qualname__", "") == "ZeroRedundancyOptimizer.state_dict":
+        optimizer = optimizer.state_dict.__self__.optim
+    own = optimizer.state_dict
+
+    def state_dict() -> Any:
+        vars(optimizer)["state_dict"], copies = own, Copies()
+        return tree_map_only(torch.Tensor, lambda each: copies.of("state", each, "optimizers"), own())
+
+    return _with_method(optimizer, "state_dict", state_dict)
 
 
 @dataclass
@@ -175,7 +198,7 @@ class Step:
                 return name
             return pruned.own_name(self.keys.own_name(name)).replace(".model.", ".names.", 1)
 
-        self._restore(state | {"names": _Weights(module, OrderedDict())}, rename=rename)
+        self._restore(state | {"names": _Weights(module, OrderedDict())}, [*optimizers.values()], rename=rename)
 
     def fill_in_place(self, checkpoint: dict[str, Any], module: Any, optimizers: list[Any]) -> set[str]:
         """Fill a sharded model and its optimizers, and return the names that the step lacks.
@@ -185,8 +208,8 @@ class Step:
         state = {"model": module} | ({"optimizers": list(optimizers)} if optimizers else {})
         missing, rename = "raise" if module.strict_loading else "skip", self.keys.own_name if self.keys.moved else None
         with _as_strict_as_it_asks(module):
-            report = self._restore(state, missing=missing, unexpected="report", cast=True, rename=rename).report
-        spare = [name for name in report.unexpected if name.partition(".")[0] in state]
+            pinned = self._restore(state, optimizers, missing=missing, unexpected="report", cast=True, rename=rename)
+        spare = [name for name in pinned.report.unexpected if name.partition(".")[0] in state]
         if spare and module.strict_loading:
             raise InvalidInputError(
                 f"Step {self.number} has {spare[0]!r} and {len(spare) - 1} more, for which this job has no place. "
@@ -195,10 +218,16 @@ class Step:
         if "current_model_state" in checkpoint:
             checkpoint["current_model_state"] = copy.deepcopy(module.state_dict())
             module.load_state_dict(checkpoint["state_dict"], strict=module.strict_loading)
-        return set(report.missing)
+        return set(pinned.report.missing)
 
-    def _restore(self, state: State, **options: Any) -> Pinned:
-        return self._restore_with(lambda pinned: self.ckpt.fill(pinned, state, **options))
+    def _restore(self, state: State, optimizers: list[Any], **options: Any) -> Pinned:
+        def fill(pinned: Pinned) -> None:
+            with contextlib.ExitStack() as stack:
+                for each in optimizers:
+                    stack.enter_context(_giving_copies(each))
+                self.ckpt.fill(pinned, state, **options)
+
+        return self._restore_with(fill)
 
     def _restore_with(self, fill: Any) -> Pinned:
         """To name a snapshot's step would wait for its commit."""
