@@ -218,6 +218,33 @@ class LongerThanItSays(Exact):
     __len__ = Sized.__len__
 
 
+class CountingEndless(CountsPasses, Endless):
+    pass
+
+
+class NoisyCountingEndless(Noisy, CountingEndless):
+    pass
+
+
+class NoisyAndLonger(Noisy, LongerThanItSays):
+    pass
+
+
+class LongerAndCountingRows(LongerThanItSays):
+    total = 0
+
+    def __iter__(self):
+        for row in super().__iter__():
+            self.total += 1
+            yield row
+
+    def state_dict(self):
+        return super().state_dict() | {"total": self.total}
+
+    def load_state_dict(self, state):
+        self.first, self.total = state["place"], state["total"]
+
+
 class SizedLagging(Lagging):
     __len__ = Sized.__len__
 
@@ -439,6 +466,10 @@ LOADERS = {
 OTHERS = {
     "other records": lambda: StatefulDataLoader(Corpus(range(10, 30)), 2),
     "deque": lambda: StatefulDataLoader(Queued(), None),
+    "endless that counts passes": lambda: StatefulDataLoader(CountingEndless(), None),
+    "noisy endless that counts passes": lambda: StatefulDataLoader(NoisyCountingEndless(), None),
+    "noisy and longer than it says": lambda: StatefulDataLoader(NoisyAndLonger(range(9)), None),
+    "longer and counting rows": lambda: StatefulDataLoader(LongerAndCountingRows(range(9)), None),
     "one row": lambda: Lagging([7]),
     "own with an offset": OffsetByRank,
 }

@@ -175,7 +175,12 @@ OFTEN = {"saves": Case("batch", [3, 1, 1, 1]), "snapshots": Case("snapshot", [3,
 FOUR_STOPS = {"four stops": Case("batch", [2, 1, 1, 1])}
 ON_EXCEPTION = {"exception": Case("exception", [2])}
 AT_VALIDATION = {"validation": Case("epoch", [4], {"val_check_interval": 2})}
+AT_LAST_BATCH = {"last batch": CASES["last batch"]}
 EXACT_TOO = {
+    "endless that counts passes": AT_LAST_BATCH,
+    "noisy endless that counts passes": AT_LAST_BATCH,
+    "noisy and longer than it says": AT_LAST_BATCH,
+    "longer and counting rows": AT_LAST_BATCH,
     "plain": OFTEN | {"cut epoch": Case("epoch", [{"max_steps": 6}], STEPS)},
     "stateful sampler": OFTEN,
     "stateful and shuffled": OFTEN,

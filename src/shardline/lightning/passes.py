@@ -19,7 +19,8 @@ def read_to_end(loader: Any, batches: Any, state: dict[str, Any]) -> None:
     """Read the iterator that has loaded this state once, and undo that if it took a batch of the next pass.
 
     A stream that begins every pass anew needs that read to take up its state. One that goes on where its last pass
-    stopped would lose a batch by it. It is of that kind if a new pass moves its state just as the old pass does.
+    stopped would lose a batch by it. So, as with Lightning's file, there is no read unless a new pass is seen to begin
+    alike after one read and after two, and otherwise than the old pass goes on.
     """
     if not (has_stateful_dataset_here(loader) and isinstance(loader.dataset, IterableDataset)):
         next(batches, None)
@@ -27,11 +28,15 @@ def read_to_end(loader: Any, batches: Any, state: dict[str, Any]) -> None:
     state = copy.deepcopy(state)  # A stream may go on changing what it was given.
     if next(batches, batches) is batches:
         return
-    in_old_pass = _after_a_read(loader, batches)
-    next(_load(loader, state), None)
-    goes_on = _after_a_read(loader, loader._get_iterator()) == in_old_pass
+    seen = [_read(loader, batches)]
+    for reads in 1, 2:
+        batches = _load(loader, state)
+        for _ in range(reads):
+            next(batches, None)
+        seen.append(_read(loader, loader._get_iterator()))
+    signs = (one == two for old, one, two in zip(*seen, strict=True) if (one == two) != (one == old))
     loader._iterator = _load(loader, state)
-    if not goes_on:
+    if next(signs, False):
         next(loader._iterator, None)
 
 
@@ -40,6 +45,6 @@ def _load(loader: Any, state: dict[str, Any]) -> Any:
     return loader._get_iterator()
 
 
-def _after_a_read(loader: Any, batches: Any) -> bytes:
-    next(batches, None)
-    return digest_of(loader.dataset.state_dict())
+def _read(loader: Any, batches: Any) -> tuple[bytes, bytes]:
+    """The batch tells the place though the state counts passes, and the state tells it though batches are random."""
+    return digest_of(next(batches, None)), digest_of(loader.dataset.state_dict())
