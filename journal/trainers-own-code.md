@@ -23,6 +23,8 @@ These options were reasoned, and only the last was built. A layer with loading c
 | Megatron | The model's entries are its `sharded_state_dict()`, and the moments come from the call that Megatron's own formats use. |
 | Lightning | Modules and optimizers load by their own code. `on_save_checkpoint` and `on_load_checkpoint` still see empty `optimizer_states`, so a hook that indexes them raises. |
 
+**Two regressions,** which an independent tester found. A step of 09a6c82a was handed to loading code that had never seen it, which raised for a missing key. To fill the gaps from the fresh `state_dict()` would still let a hook convert or rename what was saved raw. So such a step is loaded around that code, as it was saved, with a warning. And `load_state_dict` replaces an optimizer's groups, but ZeRO makes a second Adagrad on the dicts of the one that the scheduler drives, so the rate froze. It does with DeepSpeed's files too. The groups now stay the same dicts.
+
 **Test.** `tests/trainers/own_states.py` has four such layers and three such optimizers. Each dies twice under stages 2 and 3, and must end as with DeepSpeed's files.
 
 **Older releases.** The differential tests set the lower bounds, all with torch 2.13. Transformers 5.3.0 and 5.12.1 pass, and 5.2.0 lacks the three private methods that the adapter extends. DeepSpeed 0.18.9 passes. With 0.18.0, two of the tests fail, one because it chooses an optimizer other than ZeRO's for stage 1, and the releases between were not tried. Accelerate was not tried below 1.10.1. The older releases fail on the CPU with their own files too, so `deepspeed_on_cpu.py` mends a gather and a device's name.

@@ -10,8 +10,9 @@ from torch.utils.hooks import RemovableHandle
 
 import shardline.torch
 from shardline import InvalidInputError, Pinned, RestoreOptions, State
-from shardline.adapter import items_of
+from shardline.adapter import Contents, items_of
 from shardline.deepspeed.engine import EngineState
+from shardline.deepspeed.older import is_older
 from shardline.torch.masters import refresh_masters, refresh_partitions
 from shardline.torch.tensors import identity_of
 
@@ -44,7 +45,7 @@ class Checkpointer(shardline.torch.Checkpointer):
         super().prepare_fresh({**state, **{key: each.to_prepare() for key, each in _engines_in(state).items()}})
 
     def fill(self, pinned: Pinned, state: State, **options: Unpack[RestoreOptions]) -> None:
-        engines, contents = _engines_in(state), pinned.contents(**options)
+        engines = _engines_in(state, contents := pinned.contents(**options))
         filled = {**state, **{key: engine.to_fill(contents, pinned.reader) for key, engine in engines.items()}}
         split = [each for module in _modules_in(state) for each in module.parameters() if _has_plain_partition(each)]
         with _whole_weights(() if engines or options.get("resize") else split):
@@ -91,7 +92,7 @@ def _whole_weights(weights: Iterable[Any]) -> Iterator[None]:
             each.data = data
 
 
-def _engines_in(state: State) -> dict[str, EngineState]:
+def _engines_in(state: State, saved: Contents | None = None) -> dict[str, EngineState]:
     if not isinstance(state, Mapping):
         raise InvalidInputError(
             f"The state must be a dict, such as {{'engine': engine}}, not a {type(state).__name__}."
@@ -99,7 +100,7 @@ def _engines_in(state: State) -> dict[str, EngineState]:
     for key, value in state.items():
         _refuse_engines_within(f"{key}", value)
     keys = sorted((key for key, value in state.items() if isinstance(value, DeepSpeedEngine)), key=str)
-    return {key: EngineState(f"{key}", state[key]) for key in keys}
+    return {key: EngineState(f"{key}", state[key], saved is not None and is_older(f"{key}", saved)) for key in keys}
 
 
 def _refuse_engines_within(name: str, value: object) -> None:

@@ -14,6 +14,7 @@ from typing import Any
 from shardline import InvalidInputError, PerRank
 from shardline.adapter import Contents, Reader
 from shardline.deepspeed.layers import Layers
+from shardline.deepspeed.older import OlderLayers, OlderOptimizer
 from shardline.deepspeed.optimizer import InnerOptimizer, Moments
 from shardline.deepspeed.partitions import partitions_of
 
@@ -24,14 +25,15 @@ _LOSS_SCALE = "cur_scale", "cur_iter", "last_overflow_iter", "cur_hysteresis"
 class EngineState:
     """Serves one save or one restore."""
 
-    def __init__(self, name: str, engine: Any) -> None:
+    def __init__(self, name: str, engine: Any, is_older: bool = False) -> None:
         self._name, self._engine, self._zero = name, engine, engine.optimizer
         self._partitions = partitions = partitions_of(name, engine)
-        self.layers = Layers(name, engine)
+        layers, inner = (OlderLayers, OlderOptimizer) if is_older else (Layers, InnerOptimizer)
+        self.layers = layers(name, engine)
         self._names = self.layers.names
         if any(piece.parameter not in self._names for each in partitions for piece in each.pieces):
             raise InvalidInputError(f"The optimizer of {name!r} has a parameter that is not in its module.")
-        self._inner = InnerOptimizer(name, engine, partitions, self._names) if partitions else None
+        self._inner = inner(name, engine, partitions, self._names) if partitions else None
         self._filled: list[Moments] = []
 
     def to_save(self, overlap: bool) -> dict[str, Any]:

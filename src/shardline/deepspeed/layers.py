@@ -25,7 +25,7 @@ class Layers:
         self._prefix, self._engine = f"{name}.module.", engine
         self._is_split = engine.zero_optimization_partition_weights()
         self._weights = {_key_of(path): each for path, each in engine.module.named_parameters()}
-        self.names = {each: _saved_name(key) for key, each in self._weights.items()}
+        self.names = {each: saved_name(key) for key, each in self._weights.items()}
         self._others = self._all_but_weights()
         self._restored: dict[str, Any] = {}
 
@@ -40,18 +40,18 @@ class Layers:
 
     def own_entries(self) -> dict[str, Any]:
         """Under stage 3, DeepSpeed's files give each rank its own back."""
-        return {_saved_name(key): each for key, each in self._others.items()} if self._is_split else {}
+        return {saved_name(key): each for key, each in self._others.items()} if self._is_split else {}
 
     def unsynchronized(self) -> Iterator[str]:
         """DeepSpeed keeps only the weights equal on all ranks."""
         for key, each in self._others.items():
-            yield from _names_in(self._prefix + _saved_name(key), each)
+            yield from _names_in(self._prefix + saved_name(key), each)
 
     def load(self, own_entries: Mapping[str, Any], contents: Contents) -> None:
         """Call this once a restore has filled the result of `to_fill`."""
         loaded = {key: each for key, each in self._restored.items() if key not in self._weights}
         for key, each in loaded.items():
-            saved = contents.get(self._prefix + (name := _saved_name(key)))
+            saved = contents.get(self._prefix + (name := saved_name(key)))
             is_resized = saved and saved.is_array and saved.shape != each.shape  # It has the first rank's values.
             loaded[key] = each if is_resized else own_entries.get(name, each)
         if self._is_split:  # It keeps small weights gathered, and those are stale now.
@@ -126,5 +126,5 @@ def _key_of(path: str) -> str:
     return path.replace("_checkpoint_wrapped_module.", "")
 
 
-def _saved_name(key: str) -> str:
-    return key.replace("_orig_mod.", "")
+def saved_name(key: str) -> str:
+    return _key_of(key).replace("_orig_mod.", "")

@@ -91,9 +91,14 @@ class InnerOptimizer:
 
         return PerRank(None, merge=choose, always_merge=True)
 
-    def load(self, groups: tuple[dict[str, Any], ...], moments: list[Moments], rest: dict[str, Any] | None) -> None:
-        """Earlier releases saved no `rest`, and had each group's options and counts among the `groups`."""
-        rest = rest or {"groups": [each | {"states": [each.get("state", {})]} for each in groups]}
+    def load(self, groups: tuple[dict[str, Any], ...], moments: list[Moments], rest: dict[str, Any]) -> None:
+        self._take(groups, moments, rest)
+        if hasattr(zero := self._engine.optimizer, "_hp_optimizer_states_linked"):
+            zero._hp_optimizer_states_linked = False  # `safe_get_full_optimizer_state` reads these links.
+            if any(moments):
+                zero._lazy_init_hp_params_optimizer_state()
+
+    def _take(self, groups: tuple[dict[str, Any], ...], moments: list[Moments], rest: dict[str, Any]) -> None:
         trained, entries, seen = self._trained_groups(groups), dict(rest.get("state", {})), defaultdict[int, int](int)
         for partition, own in zip(self._partitions, moments, strict=True):
             if partition.group in trained and rest["groups"]:
@@ -108,10 +113,6 @@ class InnerOptimizer:
             ]
             usual = {"state": entries, "param_groups": options} if options else {}
             load_state_dict_uncast(self._optimizer, rest.get("others", {}) | usual, lambda _: None)
-        if hasattr(zero := self._engine.optimizer, "_hp_optimizer_states_linked"):
-            zero._hp_optimizer_states_linked = False  # `safe_get_full_optimizer_state` reads these links.
-            if any(moments):
-                zero._lazy_init_hp_params_optimizer_state()
 
     def _trained_groups(self, groups: tuple[dict[str, Any], ...]) -> set[int]:
         saved = {name: number for number, group in enumerate(groups) for name in group["names"]}
@@ -134,15 +135,19 @@ class InnerOptimizer:
 
     @contextlib.contextmanager
     def _with_partitions(self) -> Iterator[None]:
-        """Between its steps, stage 3 leaves the optimizer's groups empty."""
-        before = [group["params"] for group in self._optimizer.param_groups]
+        """Between its steps, stage 3 leaves the optimizer's groups empty.
+
+        They stay the same dicts through a load. ZeRO makes a second Adagrad on them, and a scheduler drives the first.
+        """
+        before = [(group, group["params"]) for group in self._optimizer.param_groups]
         try:
             for number, group in enumerate(self._optimizer.param_groups):
                 group["params"] = [each.master for each in self._partitions if each.group == number]
             yield
         finally:
-            for group, parameters in zip(self._optimizer.param_groups, before, strict=True):
-                group["params"] = parameters
+            for loaded, (group, parameters) in zip(self._optimizer.param_groups, before, strict=True):
+                group.update(loaded, params=parameters)
+            self._optimizer.param_groups[:] = [group for group, _ in before]
 
 
 def _for_any_layout(rest: dict[str, Any]) -> dict[str, Any]:

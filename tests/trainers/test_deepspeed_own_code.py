@@ -1,0 +1,88 @@
+"""An engine resumes with a scheduler on Adagrad, and from an earlier release's step though it has code of its own."""
+
+import os
+import secrets
+
+import pytest
+import torch
+from harness import PATIENCE
+from torch_ranks import on_ranks
+
+from trainers.own_states import Extended
+
+
+class Negating(torch.nn.Linear):
+    """Its own code adds a key, and converts a buffer."""
+
+    def __init__(self):
+        super().__init__(4, 4)
+        self.register_buffer("shift", torch.rand(4))
+
+    def forward(self, hidden):
+        return super().forward(hidden) + self.shift
+
+    def _save_to_state_dict(self, state, prefix, keep_vars):
+        super()._save_to_state_dict(state, prefix, keep_vars)
+        state.update(shift=-self.shift, version=torch.tensor(1))
+
+    def _load_from_state_dict(self, state, *others):
+        del state["version"]
+        super()._load_from_state_dict(state | {"shift": -state["shift"]}, *others)
+
+
+class Steady(Extended):
+    def factor(self, _):
+        return 1
+
+
+def as_an_earlier_release(engine):
+    from shardline.deepspeed.engine import EngineState
+    from shardline.deepspeed.partitions import own_piece
+
+    entries = EngineState("engine", engine).to_save(False)
+    rests = entries.pop("optimizer").value["groups"]
+    for group, rest in zip(entries["groups"], rests, strict=True):
+        group.update(options=rest["options"], state=rest["states"][0])
+    entries.pop("own_buffers", None)
+    entries["module"] = dict(engine.module.named_buffers()) | {
+        name: own_piece(each).of(each.ds_tensor) if hasattr(each, "ds_tensor") else each
+        for name, each in engine.module.named_parameters()
+    }
+    return entries
+
+
+def losses(store, run, stage, kind, is_older):
+    os.environ.update(RANK="0", LOCAL_RANK="0", WORLD_SIZE="1")
+    from trainers.deepspeed_on_cpu import deepspeed
+
+    # isort: split
+    from shardline.deepspeed import Checkpointer
+
+    def build():
+        zero, model = {"stage": stage, "reduce_bucket_size": 1000, "allgather_bucket_size": 1000}, Negating()
+        return deepspeed.initialize(
+            model=model,
+            optimizer=kind(model.parameters(), 0.05),
+            lr_scheduler=lambda optimizer: torch.optim.lr_scheduler.StepLR(optimizer, 2, 0.5),
+            config={"train_batch_size": 1, "zero_allow_untested_optimizer": True, "zero_optimization": zero},
+        )[0]
+
+    def train(engine):
+        for _ in range(3):
+            engine.backward(loss := engine(torch.ones(1, 4)).square().mean())
+            engine.step()
+            yield loss.item()
+
+    list(train(unbroken := build()))
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        ckpt.commit(3, {"engine": as_an_earlier_release(unbroken) if is_older else unbroken})
+        ckpt.restore({"engine": (resumed := build())})
+    return list(train(resumed)), list(train(unbroken))
+
+
+@pytest.mark.parametrize(
+    ("stage", "kind", "is_older"), [(2, torch.optim.Adagrad, False), (2, Steady, True), (3, Steady, True)]
+)
+def test_the_losses_are_an_unbroken_job_s(healthy, stage, kind, is_older):
+    ((resumed, unbroken),) = on_ranks(healthy, 1, losses, secrets.token_hex(8), stage, kind, is_older)
+    assert resumed == unbroken
