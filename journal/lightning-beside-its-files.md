@@ -26,3 +26,19 @@ A `fit` has no later step after its last epoch, and an epoch of one step has no 
 The cost is that a loader which cannot resume within an epoch no longer has a safe snapshot at each epoch's end. Every other snapshot was wrong for it already, so such a job should use only `ModelCheckpoint`. An `except Exception` is gone too, which had turned a stream's error into repeated rows.
 
 **A second resume found one more fault.** With `max_steps`, Lightning enters the ended epoch again and saves at its end, before any batch. The loaders were asked for new states then. One stream had none and raised, and two shuffled loaders went on in another order. That save now gets the loaded states.
+
+**A second reader found three more breaches.**
+
+*A teacher was overwritten.* A restore fills an optimizer's fresh state in place, as DCP does, and that state may start from a teacher's weights. Lightning's file brings tensors of its own. To clear the state first would break loading code that copies into it, and to clone it would cut that code off from its other views. So the restore's one call of `state_dict()` gets copies, and the optimizer's own code does the rest. Most fresh states are empty, and cost nothing.
+
+*An endless stream that counts its passes lost a batch.* The probe compared the state after one pass with that after two, took any difference for a stream that begins anew, and read on. So its default was the one that loses. It now begins a new pass after one read and after two, which counts equally many passes, and reads on only if both begin alike and otherwise than the old pass goes on. Batches decide before states, since a state may count rows or be coarse. In doubt it reads nothing, as with Lightning's file. The cost is a stream that is longer than it says, has random batches and also counts all its rows. It is now as inexact as with the file. That was reasoned, and not run.
+
+*The snapshots that 09a6c82a took between epochs* lost an epoch for four of 52 loaders, and raised for one that had been exact.
+
+| Option | Result |
+|---|---|
+| Load no states, as Lightning's file does | An endless stream would begin again, though its place is stored. |
+| Drop a first batch that leaves the state as it was | [That guess](guessing-a-stream-s-place.md) loses a row of a coarse state. |
+| Begin a new pass if this one is empty, or ends after one batch with the saved state | Chosen. The saved job began its next pass from that very state. |
+
+A loader with a length is read one batch ahead for that, but only if its first batch leaves it with the saved state. A Hugging Face stream forgets its loaded state in a loader of the program's too. A stream that cannot be read before the epoch's hooks is read after them, without loading the state again, which was what had repeated rows. From real snapshots of that release, 51 of the 52 are now exact, and the other is not with Lightning's file either. A loader that goes back by more than a batch cannot be told from a short epoch, so every such resume warns.

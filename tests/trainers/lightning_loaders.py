@@ -61,6 +61,18 @@ class RowsCountedAfterwards(StreamWithState):
         self.state["given"] = 0
 
 
+class SizedCountedAfterwards(StreamWithState):
+    """Its state is the same after each first batch as after each pass."""
+
+    def __len__(self):
+        return 4
+
+    def __iter__(self):
+        for row in range(self.state["given"], 4):
+            self.state["given"] = row if row < 3 else 0
+            yield torch.tensor([row])
+
+
 class Wrapper:
     def __init__(self, loader):
         self.loader = loader
@@ -470,6 +482,8 @@ OTHERS = {
     "noisy endless that counts passes": lambda: StatefulDataLoader(NoisyCountingEndless(), None),
     "noisy and longer than it says": lambda: StatefulDataLoader(NoisyAndLonger(range(9)), None),
     "longer and counting rows": lambda: StatefulDataLoader(LongerAndCountingRows(range(9)), None),
+    "own sized": Sized,
+    "own sized that begins at its state": SizedCountedAfterwards,
     "one row": lambda: Lagging([7]),
     "own with an offset": OffsetByRank,
 }

@@ -236,16 +236,33 @@ def test_an_epoch_s_snapshot_comes_a_step_later_if_a_loader_has_a_state(job, loa
     assert job(resumed_at, loader, stop, options) == expected
 
 
-def inexact_from_an_earlier_release():
+def inexact_from_an_earlier_release(loader):
     take = ShardlineDDPStrategy.snapshot
-    with mock.patch.object(
-        ShardlineDDPStrategy, "snapshot", lambda self, saved, last: take(self, saved | {BETWEEN_EPOCHS: True}, last)
+    with (
+        mock.patch.object(
+            ShardlineDDPStrategy, "snapshot", lambda self, saved, last: take(self, saved | {BETWEEN_EPOCHS: True}, last)
+        ),
+        pytest.warns(match="An earlier release took this snapshot"),
     ):
-        return inexact_among("endless", {"longer": CASES["longer"]})
+        return inexact_among(loader, {"longer": CASES["longer"]})
 
 
-def test_a_stream_goes_on_from_an_earlier_release_s_snapshot_between_epochs(job):
-    assert not job(inexact_from_an_earlier_release)
+@pytest.mark.parametrize(
+    "loader",
+    [
+        "endless",
+        "noisy",
+        "opened by a hook",
+        "opened by a hook, with its epoch",
+        "own noisy",
+        "own sized",
+        "own sized and noisy",
+        "own sized that begins at its state",
+        "own around Hugging Face",
+    ],
+)
+def test_a_stream_goes_on_from_an_earlier_release_s_snapshot_between_epochs(job, loader):
+    assert not job(inexact_from_an_earlier_release, loader)
 
 
 def test_new_data_begins_at_its_first_row(job):

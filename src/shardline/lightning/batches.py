@@ -4,6 +4,7 @@ A resumed job begins its pass once, when the samplers know their epoch, and as t
 is loaded if it tells the place. Otherwise the trained batches are skipped.
 """
 
+import warnings
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -16,15 +17,19 @@ from lightning.pytorch.utilities.signature_utils import is_param_in_hook_signatu
 from torch.utils.data import IterableDataset
 
 from shardline.lightning.draws import Generators
-from shardline.lightning.fetching import Fetcher, Order
-from shardline.lightning.passes import has_stateful_dataset_here, read_to_end
+from shardline.lightning.fetching import FINISHED, Fetcher, Order, place_in
+from shardline.lightning.passes import has_stateful_dataset_here, load, read_to_end
 
 BETWEEN_EPOCHS = "shardline_between_epochs"
 """The key that marks the checkpoint of a snapshot after an epoch. Its loaders' states count only with `max_steps`, as
 in Lightning's file of an epoch's end. Earlier releases took it within a fit too, and set the key to True."""
 ORDER = "shardline_order"
 """The key of a rank's `Order` in Lightning's checkpoint."""
-_FINISHED = "_iterator_finished"
+_OLDER_SNAPSHOT = (
+    "An earlier release took this snapshot between two epochs, and did not note whether the loaders' states are past "
+    "the ended one. A loader that goes on in that pass would shorten the next epochs, so check their length. If they "
+    "are short, resume from a path that a ModelCheckpoint has saved."
+)
 
 
 def fetch_for(strategy: type) -> None:
@@ -84,6 +89,9 @@ def find_place(trainer: Any, checkpoint: dict[str, Any]) -> None:
     saved = checkpoint["loops"]["fit_loop"]["state_dict"]
     has_states = checkpoint.get(BETWEEN_EPOCHS, True) or trainer.max_steps != -1
     states = saved.get("combined_loader", []) if has_states else []
+    if states and checkpoint.get(BETWEEN_EPOCHS):
+        checkpoint[ORDER] = checkpoint.get(ORDER, Order()) | Order(place={"place": place_in(states)})
+        warnings.warn(_OLDER_SNAPSHOT, stacklevel=1)
     is_left = not _are_torchdata_s(states) or (not states and type(trainer.datamodule).__qualname__ in checkpoint)
     if (is_between := BETWEEN_EPOCHS in checkpoint) or not is_left:
         saved.pop("combined_loader", None)
@@ -120,8 +128,10 @@ def go_on(trainer: Any, is_between_epochs: bool, order: Order) -> None:
     if resume := _pending(trainer):
         resume.is_between_epochs = True
         if resume.is_left_to_data:  # Such a state may have the last epoch's number, so it goes before the new one.
-            ended = [each | {_FINISHED: True} if _FINISHED in each else each for each in resume.states]
+            ended = [each | {FINISHED: True} if FINISHED in each else each for each in resume.states]
             loop._combined_loader._load_state_dicts(ended)
+            if ended and isinstance(loop._data_fetcher, Fetcher):
+                loop._data_fetcher.has_loaded_states = True
         else:
             resume.load_datasets(loop._combined_loader)
     if isinstance(loop._data_fetcher, Fetcher):
@@ -190,8 +200,13 @@ class _Resume:
                     batches = loader._get_iterator()
                     is_open_stream = isinstance(loader.dataset, IterableDataset) and not batches._finished
                     if is_open_stream and batches._num_yielded == sized_len(loader):
-                        read_to_end(loader, batches, state)
-                        batches = None
+                        try:
+                            read_to_end(loader, batches, state)
+                            batches = None
+                        except Exception:  # It may need the hooks first. `_end_pass` reads it again, and lets it raise.
+                            if "place" not in self.order:
+                                raise
+                            batches = load(loader, state)
                     self._saved_passes.append((loader, batches))
 
     def _load(self, combined: Any) -> bool:
@@ -218,13 +233,13 @@ class _Resume:
             return
         loaders = (each for each in combined.flattened if isinstance(each, _Stateful))
         for loader, state in zip(loaders, self.states, strict=True):
-            if not state[_FINISHED] and (loader, None) not in self._saved_passes:
+            if not state[FINISHED] and (loader, None) not in self._saved_passes:
                 batches = iter(loader)
                 is_at_end = getattr(batches, "_num_yielded", -1) == sized_len(loader)
                 if is_at_end or getattr(getattr(loader, "sampler", None), "next_yielded", None):
                     read_to_end(loader, batches, state)
                 _set_sampler_epoch(loader, loop.epoch_progress.current.processed)
-            elif state[_FINISHED] and has_stateful_dataset_here(loader) and loader._iterator is None:
+            elif state[FINISHED] and has_stateful_dataset_here(loader) and loader._iterator is None:
                 # This gives the dataset its state now, so that it cannot undo the next epoch's hooks.
                 loader._iterator, loader._initial_iter_for_state_dict = loader._get_iterator(), True
 
@@ -271,4 +286,4 @@ def _tells_place(loader: Any, state: dict[str, Any]) -> bool:
 
 
 def _are_torchdata_s(states: list[Any]) -> bool:
-    return all(_FINISHED in each for each in states)
+    return all(FINISHED in each for each in states)

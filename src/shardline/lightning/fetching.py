@@ -11,7 +11,9 @@ from lightning.pytorch.utilities.combined_loader import _SUPPORTED_MODES, _MaxSi
 from torch.utils.data import IterableDataset
 
 from shardline.lightning.draws import Draws, Generators
-from shardline.lightning.marks import Marks, marks_of
+from shardline.lightning.marks import Marks, digest_of, marks_of
+
+FINISHED = "_iterator_finished"
 
 
 class Order(TypedDict, total=False):
@@ -25,6 +27,8 @@ class Order(TypedDict, total=False):
     """A loader draws no seed for workers that it has kept from its last pass."""
     last_fetch: Marks
     """Of the fetch that handed out the last trained batch."""
+    place: Marks
+    """Of the loaders' states in an earlier release's snapshot between epochs. They may still be in the saved pass."""
 
 
 class Fetcher(_PrefetchDataFetcher):
@@ -73,11 +77,21 @@ class Fetcher(_PrefetchDataFetcher):
             if saved and saved.items() & self.last_fetch().items():
                 self.fetched -= 1
                 return self._fetch()
-            return batch
+            if "place" not in saved or not self._has_ended_at(saved["place"]):
+                return batch
         except StopIteration:
             if not may_be_in_saved_pass:
                 raise
         return iter(self)._fetch()
+
+    def _has_ended_at(self, place: bytes) -> bool:
+        """Whether the pass has ended with its first batch and the saved states. The saved job began a new one there."""
+        if self.batches or self.length == 1 or place != place_in([each.state_dict() for each in self._stateful()]):
+            return False
+        if self.length is None or (ahead := next(batches := self.iterator, None)) is None:
+            return True
+        self.iterator = itertools.chain([ahead], iter(lambda: next(batches), None))  # `iter` would begin it again.
+        return False
 
     def _fetch(self) -> Any:
         self._given = None
@@ -106,7 +120,8 @@ class Fetcher(_PrefetchDataFetcher):
     def follow_pass(self, order: Order) -> None:
         """Note that a new epoch is due, while the loaded states may still be in the pass that had this order."""
         self._saved_fetch = {name: mark for name, mark in order.get("last_fetch", {}).items() if name == "end"}
-        self._may_be_in_saved_pass = self.length is None
+        self._saved_fetch |= order.get("place", {})
+        self._may_be_in_saved_pass = self.length is None or "place" in order
 
     def stay_after_pass(self, states: list[Any]) -> None:
         """Until the next pass, a save gets the loaded states. A stream may have none before it has given a batch."""
@@ -172,8 +187,8 @@ class Fetcher(_PrefetchDataFetcher):
         for number, loader in enumerate(mode.iterables):
             if is_torchdata_s(loader):
                 has_ended[number] = 0 < getattr(mode.iterators[number], "_num_yielded", trained) < trained
-            if _has_lasting_state(loader) and len(mode.iterables) > 1:
-                mode.iterators[number] = _forgetting_at_end(loader, mode.iterators[number])
+                if _has_lasting_state(loader) and len(mode.iterables) > 1:
+                    mode.iterators[number] = _forgetting_at_end(loader, mode.iterators[number])
         if not all(has_ended):  # Counts begin anew in a state that was taken after `fit`.
             mode._consumed = has_ended
 
@@ -194,7 +209,7 @@ def is_torchdata_s(loader: Any) -> bool:
 
 def _has_lasting_state(loader: Any) -> bool:
     """A Hugging Face stream begins every pass at the state that it once loaded, as do its copies in kept workers."""
-    return is_torchdata_s(loader) and type(getattr(loader, "dataset", None)).__module__ == "datasets.iterable_dataset"
+    return type(getattr(loader, "dataset", None)).__module__ == "datasets.iterable_dataset"
 
 
 def _forgetting_at_end(loader: Any, batches: Iterator[Any]) -> Iterator[Any]:
@@ -206,6 +221,11 @@ def _forget_lasting_state(loader: Any) -> None:
     if _has_lasting_state(loader):
         loader.dataset.load_state_dict(None)
         loader._iterator, loader._initial_iter_for_state_dict, loader.next_iter_state = None, False, None
+
+
+def place_in(states: list[Any]) -> bytes:
+    """Torchdata's counts differ between two passes that have ended at the same place."""
+    return digest_of([_of_streams(each) if isinstance(each, dict) and each.get(FINISHED) else each for each in states])
 
 
 def _of_streams(state: Any) -> Any:

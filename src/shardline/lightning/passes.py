@@ -30,17 +30,17 @@ def read_to_end(loader: Any, batches: Any, state: dict[str, Any]) -> None:
         return
     seen = [_read(loader, batches)]
     for reads in 1, 2:
-        batches = _load(loader, state)
+        batches = load(loader, state)
         for _ in range(reads):
             next(batches, None)
         seen.append(_read(loader, loader._get_iterator()))
     signs = (one == two for old, one, two in zip(*seen, strict=True) if (one == two) != (one == old))
-    loader._iterator = _load(loader, state)
+    loader._iterator = load(loader, state)
     if next(signs, False):
         next(loader._iterator, None)
 
 
-def _load(loader: Any, state: dict[str, Any]) -> Any:
+def load(loader: Any, state: dict[str, Any]) -> Any:
     loader.load_state_dict(copy.deepcopy(state))
     return loader._get_iterator()
 
