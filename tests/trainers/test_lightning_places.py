@@ -134,7 +134,7 @@ INEXACT = {
     "opened by a hook": [*WITHIN, "last batch", "steps", "more steps"],
     "opened by a hook, with its epoch": [*WITHIN, "last batch", "steps", "more steps"],
     "own acknowledged": ["limited"],
-    "own around Hugging Face": [*WITHIN, "last batch", "steps", "more steps"],
+    "own around Hugging Face": [*WITHIN, "last batch", "steps"],
     "own noisy": ["last batch", "steps", "more steps"],
     "own packer": ["limited"],
     "own sized and noisy": [*WITHIN, "last batch", "steps", "more steps"],
