@@ -23,7 +23,7 @@ These options were reasoned, and only the last was built. A layer with loading c
 | Megatron | The model's entries are its `sharded_state_dict()`, and the moments come from the call that Megatron's own formats use. |
 | Lightning | Modules and optimizers load by their own code. `on_save_checkpoint` and `on_load_checkpoint` still see empty `optimizer_states`, so a hook that indexes them raises. |
 
-**Two regressions,** which an independent tester found. A step of 09a6c82a was handed to loading code that had never seen it, which raised for a missing key. To fill the gaps from the fresh `state_dict()` would still let a hook convert or rename what was saved raw. So such a step is loaded around that code, as it was saved, with a warning. And `load_state_dict` replaces an optimizer's groups, but ZeRO makes a second Adagrad on the dicts of the one that the scheduler drives, so the rate froze. It does with DeepSpeed's files too. The groups now stay the same dicts.
+**Three regressions,** which an independent tester found. A step of 09a6c82a was handed to loading code that had never seen it, which raised for a missing key. To fill the gaps from the fresh `state_dict()` would still let a hook convert or rename what was saved raw. So such a step is loaded around that code, as it was saved, with a warning. And `load_state_dict` replaces an optimizer's groups, but ZeRO makes a second Adagrad on the dicts of the one that the scheduler drives, so the rate froze. It does with DeepSpeed's files too. The groups now stay the same dicts. Last, every empty tensor was taken for a weight under stage 3, so extra state that is empty until the first pass was silently not restored. An empty entry is now a weight only if it has a weight's storage.
 
 **Test.** `tests/trainers/own_states.py` has four such layers and three such optimizers. Each dies twice under stages 2 and 3, and must end as with DeepSpeed's files.
 

@@ -1,4 +1,4 @@
-"""An engine resumes with a scheduler on Adagrad, and from an earlier release's step though it has code of its own."""
+"""An engine resumes with a scheduler on Adagrad, and with code of its own, also from an earlier release's step."""
 
 import os
 import secrets
@@ -12,14 +12,23 @@ from trainers.own_states import Extended
 
 
 class Negating(torch.nn.Linear):
-    """Its own code adds a key, and converts a buffer."""
+    """Its own code adds a key, and converts a buffer. Its extra state is empty until its first pass."""
+
+    first = torch.empty(0)
 
     def __init__(self):
         super().__init__(4, 4)
         self.register_buffer("shift", torch.rand(4))
 
     def forward(self, hidden):
-        return super().forward(hidden) + self.shift
+        self.first = self.first if self.first.numel() else torch.rand(4)
+        return super().forward(hidden) + self.shift + self.first
+
+    def get_extra_state(self):
+        return self.first
+
+    def set_extra_state(self, state):
+        self.first = state
 
     def _save_to_state_dict(self, state, prefix, keep_vars):
         super()._save_to_state_dict(state, prefix, keep_vars)
@@ -44,7 +53,7 @@ def as_an_earlier_release(engine):
     for group, rest in zip(entries["groups"], rests, strict=True):
         group.update(options=rest["options"], state=rest["states"][0])
     entries.pop("own_buffers", None)
-    entries["module"] = dict(engine.module.named_buffers()) | {
+    entries["module"] = {"shift": engine.module.shift, "_extra_state": engine.module.first} | {
         name: own_piece(each).of(each.ds_tensor) if hasattr(each, "ds_tensor") else each
         for name, each in engine.module.named_parameters()
     }
@@ -73,15 +82,18 @@ def losses(store, run, stage, kind, is_older):
             engine.step()
             yield loss.item()
 
-    list(train(unbroken := build()))
+    unbroken = build()
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, {"engine": unbroken})
+        list(train(unbroken))
         ckpt.commit(3, {"engine": as_an_earlier_release(unbroken) if is_older else unbroken})
         ckpt.restore({"engine": (resumed := build())})
     return list(train(resumed)), list(train(unbroken))
 
 
 @pytest.mark.parametrize(
-    ("stage", "kind", "is_older"), [(2, torch.optim.Adagrad, False), (2, Steady, True), (3, Steady, True)]
+    ("stage", "kind", "is_older"),
+    [(2, torch.optim.Adagrad, False), (3, Steady, False), (2, Steady, True), (3, Steady, True)],
 )
 def test_the_losses_are_an_unbroken_job_s(healthy, stage, kind, is_older):
     ((resumed, unbroken),) = on_ranks(healthy, 1, losses, secrets.token_hex(8), stage, kind, is_older)

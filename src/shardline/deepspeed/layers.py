@@ -15,6 +15,7 @@ import torch
 from shardline import Shard
 from shardline.adapter import Contents, items_of
 from shardline.deepspeed.partitions import Piece, own_piece
+from shardline.torch.protocols import as_no_placeholder
 from shardline.torch.tensors import identity_of
 
 
@@ -31,7 +32,8 @@ class Layers:
 
     def to_save(self, overlap: bool) -> torch.nn.Module:
         if overlap:  # The next forward pass may change them.
-            self._others.update({key: each.clone() for key, each in self._others.items() if torch.is_tensor(each)})
+            tensors = {key: each for key, each in self._others.items() if torch.is_tensor(each) and each.numel()}
+            self._others.update({key: each.clone() for key, each in tensors.items()})
         weights = {key: _part_to_save(each) for key, each in self._weights.items()}
         return self._stand_in({key: each for key, each in weights.items() if each is not None})
 
@@ -68,11 +70,16 @@ class Layers:
         paths = {_key_of(path) for path, _ in self._engine.module.named_parameters(remove_duplicate=False)}
         with self._emptied_weights():
             state = self._engine.module_state_dict()
+            storages = {each.untyped_storage() for each in self._weights.values()}  # An empty tensor has no address.
         places = {identity_of(each) for each in self._weights.values() if each.numel()}
         for key, each in list(state.items()):
-            is_weight = torch.is_tensor(each) and (identity_of(each) in places if each.numel() else self._is_split)
+            is_weight = torch.is_tensor(each) and (
+                identity_of(each) in places if each.numel() else each.untyped_storage() in storages
+            )
             if key in paths or is_weight:
                 del state[key]
+            elif torch.is_tensor(each):
+                state[key] = as_no_placeholder(each)
         return state
 
     def _stand_in(self, weights: dict[str, Any]) -> torch.nn.Module:

@@ -13,6 +13,7 @@ from shardline.adapter import Contents
 from shardline.deepspeed.layers import Layers, saved_name
 from shardline.deepspeed.optimizer import InnerOptimizer, Moments
 from shardline.deepspeed.partitions import own_piece
+from shardline.torch.protocols import as_no_placeholder
 
 log = logging.getLogger("shardline")
 _NOT_SAVED = "An earlier release saved this step without what the own `state_dict` of %r adds, so that is not restored."
@@ -34,6 +35,9 @@ class OlderLayers(Layers):
         self._restored = self._buffers | {name: each.get_extra_state() for name, each in self._with_extra_state.items()}
         if not self._restored.keys() >= set(map(saved_name, self._others)):
             log.warning(_NOT_SAVED, self._prefix[:-1])
+        self._restored |= {
+            key: as_no_placeholder(each) for key, each in self._restored.items() if torch.is_tensor(each)
+        }
         for weight, name in self.names.items():
             if not hasattr(weight, "ds_tensor"):
                 self._restored[name] = weight

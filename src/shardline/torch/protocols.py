@@ -15,6 +15,7 @@ from shardline import InvalidInputError, Shard
 
 _CHUNKS, _ITEMS, _PART = "__create_chunk_list__", "__create_write_items__", "__get_tensor_shard__"
 _FIELDS = "global_shape", "global_offsets", "local_offsets", "local_sizes"
+_REALLY_EMPTY = "_shardline_is_really_empty"
 MARKS = frozenset({_CHUNKS, _ITEMS, "local_sizes"})
 """A tensor of PyTorch's own types follows a protocol only if it has one of these attributes, or its local part has."""
 
@@ -31,9 +32,16 @@ def as_it_says(name: str, tensor: Any) -> list[Shard]:
         raise InvalidInputError(f"{name!r} does not hold the shards that it describes: {error}") from error
 
 
+def as_no_placeholder(tensor: torch.Tensor) -> torch.Tensor:
+    """For an adapter that knows the tensor to be no weight."""
+    if tensor.shape == (0,):
+        vars(tensor := tensor.detach())[_REALLY_EMPTY] = True
+    return tensor
+
+
 def refuse_placeholder(name: str, tensor: torch.Tensor) -> None:
     """ZeRO-3 leaves an empty tensor in each parameter's place. In a `state_dict()`, nothing tells that from others."""
-    if tensor.shape != (0,) or not tensor.is_floating_point():
+    if tensor.shape != (0,) or not tensor.is_floating_point() or _REALLY_EMPTY in vars(tensor):
         return
     zero = sys.modules.get("deepspeed.runtime.zero.partition_parameters")
     if any(key.startswith("ds_") for key in vars(tensor)) or (zero and zero.Init.param_id):
