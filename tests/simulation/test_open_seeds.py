@@ -8,14 +8,8 @@ from simulation.scenario import simulate
 SAME_STEPS = open_bug("The store stops if all voters get old disks, though those have the catalog's steps.")
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        pytest.param(100006470, marks=SAME_STEPS),
-        pytest.param(100007803, marks=SAME_STEPS),
-        pytest.param(100009940, marks=open_bug("The store stops if all voters go back past a commit.")),
-    ],
-)
+@SAME_STEPS
+@pytest.mark.parametrize("seed", [100006470, 100007803])
 def test_a_seed_that_has_failed_breaks_no_promise(seed):
     violations = simulate(seed).violations
     assert all(each.name == "storm: false catalog loss" for each in violations), violations

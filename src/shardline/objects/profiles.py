@@ -20,6 +20,8 @@ REFUSED, FAILED = "The AWS profile gives no credentials", "The AWS profile could
 """How the errors begin. Only after the second may another try help."""
 
 _NAMES = ("AWS_DEFAULT_PROFILE", "AWS_PROFILE")
+_REGIONS = {"AWS_REGION", "AWS_DEFAULT_REGION"}
+_ENDPOINTS = {"AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"}
 _SOURCES = {"aws_access_key_id", "credential_process", "login_session", "role_arn", "sso_session", "sso_start_url"}
 _LOOK, _RENEWAL = timedelta(seconds=1), timedelta(minutes=5)
 _CHILD_SECONDS = 60
@@ -30,7 +32,9 @@ def with_profile(variables: Mapping[str, str]) -> dict[str, str]:
     found = {name: value for name, value in variables.items() if name not in (*FILES, *_NAMES)}
     files, name = _files(variables), next(filter(None, map(variables.get, _NAMES)), None)
     has_key = bool(found.get("AWS_ACCESS_KEY_ID"))
-    if not any(map(os.path.isfile, files.values())) and (has_key or not name):
+    has_region, has_endpoint = (bool(found.keys() & each) for each in (_REGIONS, _ENDPOINTS))
+    has_files = any(map(os.path.isfile, files.values()))
+    if (has_key and has_region and has_endpoint) or (not has_files and (has_key or not name)):
         return found
     from botocore.configprovider import ConfiguredEndpointProvider
     from botocore.exceptions import BotoCoreError
@@ -45,11 +49,9 @@ def with_profile(variables: Mapping[str, str]) -> dict[str, str]:
         ignores_endpoint = session.get_config_variable("ignore_configured_endpoint_urls")
     except BotoCoreError as error:
         raise InvalidInputError(f"AWS's profiles cannot be used: {error}.") from None
-    if profile.get("region") and not found.keys() & {"AWS_REGION", "AWS_DEFAULT_REGION"}:
+    if profile.get("region") and not has_region:
         found["AWS_REGION"] = profile["region"]
-    if endpoint and not (
-        ignores_endpoint or found.keys() & {"AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"}
-    ):
+    if endpoint and not (ignores_endpoint or has_endpoint):
         found["AWS_ENDPOINT_URL_S3"] = endpoint
     if _SOURCES & profile.keys() and not has_key:
         found |= files | ({"AWS_PROFILE": name} if name else {})
@@ -117,6 +119,7 @@ def _print_credentials(may_run_programs: bool) -> None:
 
     try:
         session = Session()
+        session.set_config_variable("region", os.environ.get("AWS_REGION") or session.get_config_variable("region"))
         for profile in () if may_run_programs else session.full_config["profiles"].values():
             profile.pop("credential_process", None)
         for machines_own in "container-role", "iam-role":

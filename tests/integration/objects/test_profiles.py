@@ -64,6 +64,19 @@ def test_a_profile_may_assume_a_role(write_profile, bucket):
     use(open_objects(bucket))
 
 
+def test_a_role_takes_its_region_from_the_variable(write_profile, tmp_path, monkeypatch):
+    write_profile(f"role_arn = arn:aws:iam::123456789012:role/any\nsource_profile = base\n[profile base]\n{STATIC}")
+    (config := tmp_path / "config").write_text(config.read_text().replace("region = us-east-1\n", ""))
+    monkeypatch.setenv("AWS_REGION", "us-east-1")
+    assert ProfileCredentials(with_profile(os.environ))()["token"]
+
+
+def test_complete_variables_need_no_profile(bucket, tmp_path, monkeypatch):
+    (config := tmp_path / "config").write_text("not a profile")
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(config))
+    use(open_objects(bucket))
+
+
 @pytest.mark.parametrize(
     ("answer", "error"), [((403, "AccessDenied"), AuthenticationError), ((503, "Busy"), UnavailableError)]
 )
