@@ -12,31 +12,38 @@ from trainers.own_states import Extended
 
 
 class Negating(torch.nn.Linear):
-    """Its own code adds a key, and converts a buffer. Its extra state is empty until its first pass."""
-
-    first = torch.empty(0)
+    """Its own code adds a key, and converts a buffer."""
 
     def __init__(self):
         super().__init__(4, 4)
         self.register_buffer("shift", torch.rand(4))
 
     def forward(self, hidden):
-        self.first = self.first if self.first.numel() else torch.rand(4)
-        return super().forward(hidden) + self.shift + self.first
-
-    def get_extra_state(self):
-        return self.first
-
-    def set_extra_state(self, state):
-        self.first = state
+        return super().forward(hidden) + self.shift
 
     def _save_to_state_dict(self, state, prefix, keep_vars):
         super()._save_to_state_dict(state, prefix, keep_vars)
-        state.update(shift=-self.shift, version=torch.tensor(1))
+        state.update({f"{prefix}shift": -self.shift, f"{prefix}version": torch.tensor(1)})
 
-    def _load_from_state_dict(self, state, *others):
-        del state["version"]
-        super()._load_from_state_dict(state | {"shift": -state["shift"]}, *others)
+    def _load_from_state_dict(self, state, prefix, *others):
+        del state[f"{prefix}version"]
+        super()._load_from_state_dict(state | {f"{prefix}shift": -state[f"{prefix}shift"]}, prefix, *others)
+
+
+class Late(torch.nn.Module):
+    """Its extra state is empty until its first pass."""
+
+    shift = torch.empty(0)
+
+    def forward(self, hidden):
+        self.shift = self.shift if self.shift.numel() else torch.rand(4)
+        return hidden + self.shift
+
+    def get_extra_state(self):
+        return self.shift
+
+    def set_extra_state(self, state):
+        self.shift = state
 
 
 class Steady(Extended):
@@ -53,7 +60,7 @@ def as_an_earlier_release(engine):
     for group, rest in zip(entries["groups"], rests, strict=True):
         group.update(options=rest["options"], state=rest["states"][0])
     entries.pop("own_buffers", None)
-    entries["module"] = {"shift": engine.module.shift, "_extra_state": engine.module.first} | {
+    entries["module"] = {"0.shift": engine.module[0].shift, "1._extra_state": engine.module[1].shift} | {
         name: own_piece(each).of(each.ds_tensor) if hasattr(each, "ds_tensor") else each
         for name, each in engine.module.named_parameters()
     }
@@ -68,7 +75,8 @@ def losses(store, run, stage, kind, is_older):
     from shardline.deepspeed import Checkpointer
 
     def build():
-        zero, model = {"stage": stage, "reduce_bucket_size": 1000, "allgather_bucket_size": 1000}, Negating()
+        zero = {"stage": stage, "reduce_bucket_size": 1000, "allgather_bucket_size": 1000}
+        model = torch.nn.Sequential(Negating(), Late())
         return deepspeed.initialize(
             model=model,
             optimizer=kind(model.parameters(), 0.05),
