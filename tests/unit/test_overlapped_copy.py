@@ -89,7 +89,9 @@ def test_a_scan_that_fails_counts_as_a_write(stager, monkeypatch):
 
 @pytest.mark.parametrize("replica", [0, 2])
 def test_memory_that_goes_back_to_the_kernel_fails_the_copy(stager, replica):
-    array = np.ones(40 << 20, np.uint8)
+    from_the_heap = []  # Earlier tests may have left room there, and that memory would not go back.
+    while (array := np.ones(40 << 20, np.uint8)).ctypes.data % mmap.PAGESIZE != 16:
+        from_the_heap.append(array)
     with pytest.raises(InvalidInputError, match="'w' was changed"):
         staged(stager, {"w": Shard(array, array.shape, (0,), replica, 3)}, lambda: array.resize(1, refcheck=False))
 

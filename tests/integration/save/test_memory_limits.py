@@ -1,5 +1,6 @@
 """Under a real cgroup's limit a job commits or is refused, and the kernel kills none of its processes."""
 
+import contextlib
 import os
 import secrets
 import subprocess
@@ -39,13 +40,17 @@ with Checkpointer(store, "run", rank=rank, world_size=2, launch=launch, host=f"{
 
 
 def run_job(store, kind, free):
-    """`free` is what the limit leaves beyond the state. The interpreters take 100 MiB of it, or 160 with two agents."""
+    """`free` is what the hosts' limits leave beyond the state. The interpreters take 100 MiB, or 160 on two hosts."""
     launch, env = secrets.token_hex(4), os.environ | {"SHARDLINE_ADDRESS": "lo", "OPENBLAS_NUM_THREADS": "1"}
-    with memory_group(STATE + free) as group:
-        commands = (group.wrap(sys.executable, "-c", WORKER, store, launch, rank, kind) for rank in range(2))
+    hosts = 2 if kind == "replicas" else 1
+    with contextlib.ExitStack() as stack:
+        groups = [stack.enter_context(memory_group((STATE + free) // hosts)) for _ in range(hosts)]
+        commands = (
+            groups[rank % hosts].wrap(sys.executable, "-c", WORKER, store, launch, rank, kind) for rank in (0, 1)
+        )
         workers = [subprocess.Popen(each, env=env, stdout=subprocess.PIPE, text=True) for each in commands]
-        eventually(lambda: group.kills or None not in [each.poll() for each in workers], 300)
-        assert not group.kills
+        eventually(lambda: any(each.kills for each in groups) or None not in [each.poll() for each in workers], 300)
+        assert not any(each.kills for each in groups)
         return {each.communicate()[0].strip() for each in workers}
 
 

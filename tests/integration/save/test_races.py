@@ -149,8 +149,8 @@ def test_a_restore_that_one_rank_gave_up_unheard_is_still_answered_for_another(c
         impatience = mock.patch.object(job.ranks[0]._chooser, "_timeout", 0.5)
         with cluster.frozen(cluster.agent("host-0")), impatience, pytest.raises(UnavailableError):
             job.ranks[0].restore({})
-        assert job.ranks[0].restore({}) == 1
-        assert [job.ranks[1].restore({}), job.ranks[1].restore({})] == [1, 1]
+        retry = in_background(lambda: job.ranks[0].restore({}))
+        assert [job.ranks[1].restore({}), job.ranks[1].restore({}), retry.result(PATIENCE)] == [1, 1, 1]
 
 
 def test_a_reader_that_is_slow_but_alive_keeps_its_pin(tmp_path: Path) -> None:
@@ -235,7 +235,7 @@ def test_after_a_rollback_from_200_to_100_a_commit_of_120_is_the_latest(healthy:
         assert healthy.steps("rollback") == [200, 120]
         healthy.assert_restores("rollback", 120)
         job.commit(140)
-        assert healthy.steps("rollback") == [120, 140]
+        assert healthy.steps("rollback") == [200, 120, 140]  # the highest stays until the run has passed it
 
 
 def test_the_first_save_returns_with_everything_but_the_workers_frozen(cluster: Cluster) -> None:
@@ -255,18 +255,17 @@ def test_the_first_save_returns_with_everything_but_the_workers_frozen(cluster: 
 
 def test_a_sweep_takes_nothing_from_a_slow_save(cluster: Cluster) -> None:
     nodes = before_nodes(cluster)
-    with cluster.launch("run", 2, keep_last=1) as job:
+    with cluster.launch("run", 2, keep_last=1) as job, contextlib.ExitStack() as reading:
         job.commit(1)
+        reader = reading.enter_context(cluster.launch("run", 1, site="reader", read_only=True))
+        reading.enter_context(reader.ranks[0].pin())
         job.commit(2)
         with holding(nodes, PUT, let_pass=1) as puts:  # each host has one fragment for each node
             saves = job.begin(3)
             puts.wait(len(nodes))
             eventually(lambda: sum(path.parent.name == "3" for path in cluster.fragments("run")) == len(nodes))
-            cluster.assert_restores("run", 2)  # its pin sends the nodes new word of what is dead
-            for node in cluster.processes("node"):
-                with contextlib.suppress(FileNotFoundError):  # swept already
-                    (node.dir / "saves/run/1").mkdir(exist_ok=True)
-                    (node.dir / "saves/run/1/litter").touch()
+            assert 1 in cluster.stored_serials("run")
+            reading.close()  # the nodes now hear that step 1 is dead
             eventually(lambda: 1 not in cluster.stored_serials("run"))
             assert sum(path.parent.name == "3" for path in cluster.fragments("run")) >= len(nodes)
         assert outcome_of(saves) == COMMITTED

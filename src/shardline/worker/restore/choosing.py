@@ -178,8 +178,8 @@ class Chooser:
                 warn_of_restored(pinned.pin)
             settle_other_saves(self._link, self._timeout)  # another thread may have saved meanwhile
             restored = pinned.pin if pinned else None if self.cursor else pin
-        except BaseException:
-            self._has_raised = True
+        except BaseException as error:
+            self._has_raised = bool(pin) or not isinstance(error, NotFoundError)  # All ranks hear of an absent step.
             raise
         finally:
             self._link.locked(partial(self._link.protocol.end_restore, restored))
