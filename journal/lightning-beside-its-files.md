@@ -27,6 +27,8 @@ The cost is that a loader which cannot resume within an epoch no longer has a sa
 
 **A second resume found one more fault.** With `max_steps`, Lightning enters the ended epoch again and saves at its end, before any batch. The loaders were asked for new states then. One stream had none and raised, and two shuffled loaders went on in another order. That save now gets the loaded states.
 
+**The later snapshot left a gap,** which the differential test found. For one step the newest checkpoint was `ModelCheckpoint`'s of the epoch's end. From that, a job with `max_steps` counted a step too many for its loggers. To take the count back was not enough, since that save also lacks the work of later callbacks, and one's old file was left behind. So a snapshot follows such a save at once. Both load the loaders alike, so it is never the worse one.
+
 **A second reader found three more breaches.**
 
 *A teacher was overwritten.* A restore fills an optimizer's fresh state in place, as DCP does, and that state may start from a teacher's weights. Lightning's file brings tensors of its own. To clear the state first would break loading code that copies into it, and to clone it would cut that code off from its other views. So the restore's one call of `state_dict()` gets copies, and the optimizer's own code does the rest. Most fresh states are empty, and cost nothing.

@@ -86,6 +86,8 @@ class SavesToShardline(Strategy):
             raise InvalidInputError("An open Checkpointer has its run and options, so leave them out here.")
         self._store = store if isinstance(store, Checkpointer) else check_store(store)
         self._name = store.run if isinstance(store, Checkpointer) else check_run_name(run)
+        self.saves = 0
+        """How many of Lightning's checkpoints have become steps."""
         self._run: Run | None = None
         self._closing = contextlib.ExitStack()
         self._paths = Paths()
@@ -136,6 +138,7 @@ class SavesToShardline(Strategy):
         if is_own and "optimizer_states" in checkpoint:  # No job can resume from `save_weights_only`.
             with self._opened() as run:
                 run.save(path, state_of(checkpoint, self.lightning_module, self.optimizers, self.loads_in_place))
+            self.saves += 1
         else:
             order = checkpoint.get(ORDER)
             if not self.reduce_boolean_decision(self.broadcast(order) == order):  # A file has only rank 0's.

@@ -3,7 +3,8 @@
 No hook of Lightning's runs that late: validation, the module's own hooks and some schedulers come after them.
 
 A loader's state between two epochs does not say whether its pass has ended. So if a loader has a state, the snapshot of
-an epoch is taken after the next one's first step.
+an epoch is taken after the next one's first step. If the epoch's closing hooks have saved, one comes between the
+epochs too. It loads the loaders as that save does, and has the work of the hooks that came later.
 """
 
 from collections.abc import Callable
@@ -20,7 +21,7 @@ from shardline.lightning.batches import BETWEEN_EPOCHS
 
 class Snapshots(Callback):
     def __init__(self, every: int) -> None:
-        self._every, self._seen = every, 0
+        self._every, self._seen, self._saves = every, 0, 0
         self._stops_midway = self._is_put_off = False
 
     def on_train_start(self, trainer: Any, pl_module: Any) -> None:
@@ -30,6 +31,10 @@ class Snapshots(Callback):
         trainer.fit_loop._restarting = False  # Otherwise a resumed epoch ends without its plateau schedulers.
         _after_advance(trainer.fit_loop.epoch_loop, partial(self._after_batch, trainer))
         _after_advance(trainer.fit_loop, partial(self._after_epoch, trainer))
+
+    def on_train_epoch_end(self, trainer: Any, pl_module: Any) -> None:
+        """This precedes the hooks of the module and of `ModelCheckpoint`."""
+        self._saves = trainer.strategy.saves
 
     def on_exception(self, trainer: Any, *_: Any) -> None:
         for loop in trainer.fit_loop, trainer.fit_loop.epoch_loop:
@@ -57,7 +62,7 @@ class Snapshots(Callback):
         has_states = any(isinstance(each, _Stateful) for each in trainer.fit_loop._combined_loader.flattened)
         # An epoch of one step has no place for a snapshot within it.
         self._is_put_off = has_states and not (self._is_put_off or trainer.fit_loop.done)
-        if self._is_put_off:
+        if self._is_put_off and trainer.strategy.saves == self._saves:
             return
         checkpoint = trainer._checkpoint_connector.dump_checkpoint(False) | {BETWEEN_EPOCHS: False}
         batches = checkpoint["loops"]["fit_loop"]["epoch_loop.batch_progress"]
