@@ -5,3 +5,5 @@
 **The check.** The simulator held that no job which has restored anything begins again. Seeds 65000201 and 65000226 failed that as soon as the rule had changed. It now counts only the restores of a step that is no higher than the commit.
 
 **Can a history that breaks a promise pass the new check and fail the old one?** No, but the rule has a cost. If all of such a job's own steps have NaNs, "sound" raises `NotFoundError`, and the step that it loaded stays only as long as the old run's other steps.
+
+The rule's author has read the check a second time, and agrees. Nobody else has.
