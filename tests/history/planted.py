@@ -108,7 +108,7 @@ BUGS = {
         {"run.checkpoints = [*(each for each in run.checkpoints if each != checkpoint), checkpoint]": "pass"},
     ),
     "rewind-at-every-start": Bug(
-        "rewind", "coordinator/records/rules/rewinds.py", {"if progress and not overwrite:": "if False:"}
+        "rewind", "coordinator/records/rules/rewinds.py", {"if progress and not (": "if False and not ("}
     ),
     "silent-close": Bug(
         "told", "worker/closing.py", {"error := self.close(waits=True):": "self.close(True) and False:"}

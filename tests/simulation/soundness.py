@@ -32,7 +32,9 @@ class Soundness:
                 ):
                     yield f"{version} is said to begin the run again"
             for gone in (each for each in before.checkpoints if each not in run.checkpoints and each.step != new.step):
-                if self._counts(gone, run) and not any(self._will_do(each, gone, run) for each in run.checkpoints):
+                if self._counts(gone, run) and not any(
+                    self._will_do(each, gone, run, before) for each in run.checkpoints
+                ):
                     yield f"step {gone.step} of {run.name} is retired, though it was the newest sound one"
 
         answered = {(each.epoch, pin.number) for each in before.launches for pin in each.pins}
@@ -43,7 +45,7 @@ class Soundness:
             if got and not self._counts(got, before):
                 yield f'"sound" gives {record.token} step {got.step}, which has a NaN or is of an earlier beginning'
             for other in (each for each in before.checkpoints if self._counts(each, before)):
-                if other != got and not (got and self._will_do(got, other, before)):
+                if other != got and not (got and self._will_do(got, other, before, before)):
                     yield f'"sound" gives {record.token} step {got and got.step}, and passes over step {other.step}'
             for rewind in self._history.rewinds if got else ():
                 if (rewind.launch, rewind.number) == (by_epoch[record.epoch], pin.number):
@@ -52,8 +54,7 @@ class Soundness:
     def _counts(self, checkpoint: Checkpoint, run: Run) -> bool:
         return checkpoint.identity not in self._with_nans and checkpoint.beginning == run.checkpoints[-1].beginning
 
-    def _will_do(self, one: Checkpoint, other: Checkpoint, run: Run) -> bool:
+    def _will_do(self, one: Checkpoint, other: Checkpoint, run: Run, before: Run) -> bool:
         """Whether the first is sound, and either newer than the other or one that the run has gone back to from it."""
-        has_left = other.step > run.checkpoints[-1].step or other.serial in run.abandoned
-
+        has_left = other.step > run.checkpoints[-1].step or other.serial in before.abandoned
         return self._counts(one, run) and (one.serial > other.serial or has_left)
