@@ -5,6 +5,7 @@ import pytest
 from shardline.coordinator.records import rules
 from shardline.errors import LaunchError, RefusedError
 from shardline.format.records import Attempt, Checkpoint, Held, Run
+from shardline.format.segments import Segment
 
 INTENT = rules.Intent(overwrite=True)
 
@@ -19,7 +20,9 @@ def train(run: Run, token: str, *steps: int) -> None:
     for sequence, step in enumerate(steps, 1):
         serial = rules.open_save(run, token, Attempt(step, 0), 60, INTENT, sequence)
         assert serial
-        rules.commit_save(run, token, Checkpoint(serial, step, run.writer_epoch, 1, 1, ()), (), INTENT)
+        rules.commit_save(
+            run, token, Checkpoint(serial, step, run.writer_epoch, 1, 1, (Segment(serial, 1, 1, 0),)), (), INTENT
+        )
     rules.set_ended(run, token, True)
 
 
