@@ -234,9 +234,11 @@ class _Judge(Model):
 
     def _of_restore(self, restore: Restore) -> Iterator[Violation]:
         firsts = {(each.step, *each.stamps): each for each in reversed(restore.answers)}
-        if len(firsts) > 1:
+        launch, asked = restore.launch, restore.launch.restores[restore.number]
+        # Ranks that have joined on full storage share no pin, so one that comes after the step has gone raises.
+        is_one_too_late = len(firsts) == 2 and (None,) in firsts and asked is not None and launch.is_read_only
+        if len(firsts) > 1 and not (is_one_too_late and self.excuses.full_storage(launch.at, restore.began)):
             yield Violation("one step", f"the ranks of {restore} got different steps and stamps: {list(firsts)}")
-        asked = restore.launch.restores[restore.number]
         candidates = [each for each in self.saves_of[restore.launch.run] if asked in (None, each.step)]
         earlier = [each for each in candidates if each.known < restore.began]
         for answer in firsts.values():

@@ -78,6 +78,14 @@ class Story:
         stamps = [] if step is None else [self.launches[launch].stamp(step), *([] if also is None else [also])]
         return self.add(*(record.Restored(len(self.launches) - 1, rank, 0, step, stamps) for rank in ranks))
 
+    def miss_on_one_rank(self, is_full: bool, commits: int) -> Self:
+        """Rank 0 reads step 1, and rank 1 finds it absent after some more commits."""
+        spell = record.Fault("full disk", "storage"), record.Lifted("full disk", "storage")
+        self.add(*spell[:is_full]).ask(1).add(*spell[1 : 2 * is_full]).get(1, ranks=(0,))
+        for step in range(3, 3 + commits):
+            self.save(0, step)
+        return self.get(None, ranks=(1,))
+
     def outlive(self, kind: str) -> Self:
         """A fault comes and goes, and the store commits again."""
         return self.add(record.Fault(kind, "catalog"), record.Lifted(kind, "catalog")).save(0, 3)
@@ -109,6 +117,9 @@ STORIES = {
     "a mix": ("bytes", Story().ask().get(2, also=1)),
     "another step than was named": ("bytes", Story().ask(1).get(2)),
     "another run's bytes": ("bytes", Story().launch(run="other").save(1, 2).ask().get(2, launch=1)),
+    "a rank that reads by itself and is too late": ("", Story().miss_on_one_rank(True, 2)),
+    "one that misses a step which is kept": ("kept", Story().miss_on_one_rank(True, 0)),
+    "one that misses the step of a shared pin": ("one step", Story().miss_on_one_rank(False, 2)),
     "ranks that differ": ("one step", Story().ask().get(2, ranks=(0,)).save(0, 3).get(3, ranks=(1,))),
     "a stale step": ("latest", Story().ask().get(1)),
     "a step that is seen and then unseen": ("latest", Story().save(0, 3, ()).ask().get(3).ask().get(2)),
