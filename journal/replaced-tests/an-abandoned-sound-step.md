@@ -5,3 +5,5 @@
 **The fault of the check.** It lets an older sound step stand in for one that the run has gone back from. But it looked that up in the record after the commit, which no longer lists a retired step as abandoned. It now looks in the record before. With a NaN in step 5, the product keeps step 3 and retires step 4, as it should, and the old check would say just what it said. That is inferred from the trace and the code.
 
 **Can a history that breaks a promise pass the new check and fail the old one?** No. Some sound step must still stay, and an older one will do only for a step that a rewind has abandoned.
+
+**A second run that did not replay.** In a process that had run many other tests, seed 1 of the snapshot drills once had another digest than it has in a new one, and the next run in that process had the usual one again. The census's test now runs both of its stories in new processes. The cause is still open. Runs with the garbage collector off or eager did not show it. My guess is state that outlives a seed, such as the caches in `tiers/nodes/placement.py`. Both times the simulator ran at idle priority on a busy machine.

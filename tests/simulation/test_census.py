@@ -1,11 +1,14 @@
 """The chooser alone, and beside the leader."""
 
+import contextlib
+
 import pytest
 
 from simulation.census.chooser import Answer, Chosen, Launch, Part, Wait, choose
 from simulation.census.differences import SAME, UNEXPLAINED, WRONG, kind_of
 from simulation.census.shadow import shadowed
 from simulation.drills import DRILLS_ALONE
+from simulation.report import map_seeds
 from simulation.scenario import simulate
 
 HOSTS = "abcd"
@@ -69,9 +72,13 @@ def test_only_what_can_still_commit_is_chosen_and_the_newest_launch_comes_first(
     assert choose([launch(of(HOSTS, 3), epoch=2), older], False, 0) == Chosen(2, 3, 30)
 
 
-def test_the_census_agrees_with_the_leader_and_leaves_the_story_as_it_is():
-    with shadowed() as comparisons:
+def drill(is_shadowed):
+    with shadowed() if is_shadowed else contextlib.nullcontext([]) as comparisons:
         digest = simulate(1, DRILLS_ALONE).digest
-    kinds = set(map(kind_of, comparisons))
+    return digest, set(map(kind_of, comparisons))
+
+
+def test_the_census_agrees_with_the_leader_and_leaves_the_story_as_it_is():
+    (digest, kinds), (plain_digest, _) = map_seeds(drill, [True, False], jobs=2)  # with nothing left by other tests
     assert SAME in kinds and kinds.isdisjoint({UNEXPLAINED, *WRONG})
-    assert digest == simulate(1, DRILLS_ALONE).digest
+    assert digest == plain_digest
