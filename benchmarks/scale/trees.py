@@ -47,7 +47,7 @@ def main(writers: int = 16_384, names: int = 660_000) -> None:
     for label, entry in ("the same ranks", RankEntry(tuple(own))), ("another count of ranks", None):
 
         class Answered(Pinned):
-            _own_entry = entry
+            _entry = entry
 
             def _ask(self, _: object) -> Any:
                 yield msgspec.msgpack.decode(listing, type=agent_api.Contents), None
@@ -56,7 +56,8 @@ def main(writers: int = 16_384, names: int = 660_000) -> None:
                 return {name: trees[name] for name in names}
 
         nothing: Any = SimpleNamespace(number=0, round=0, source=SimpleNamespace(step=1, world_size=writers, serial=1))
-        pinned, began = Answered(nothing, nothing, 0), time.process_time()
+        link: Any = SimpleNamespace(protocol=SimpleNamespace(member=SimpleNamespace(rank=0, world_size=writers)))
+        pinned, began = Answered(nothing, link, 0), time.process_time()
         pinned.contents()  # the PyTorch adapter asks twice
         contents, listed = pinned.contents(), time.process_time()
         pinned.saved(contents, [])
