@@ -35,7 +35,9 @@ def run_group(store, name, log):
         if Path(log).with_name("stop").exists():
             os._exit(1)
         stepper.zero_grad()
-        ddp(torch.randn(4, 50)).square().mean().backward()
+        model(torch.randn(4, 50)).square().mean().backward()
+        for each in model.parameters():  # torchft's own DDP fails an assertion if a peer dies within the reduction.
+            manager.allreduce(each.grad).wait()
         stepper.step()
         groups[0] = manager.num_participants()
         time.sleep(0.1)
@@ -52,7 +54,7 @@ def run_group(store, name, log):
         state_dict=lambda: {"model": model.state_dict(), "adam": adam.state_dict()},
         load_state_dict=load,
     )
-    ddp, stepper = torchft.DistributedDataParallel(manager, model), torchft.Optimizer(manager, adam)
+    stepper = torchft.Optimizer(manager, adam)
     shardline.torch.Checkpointer = partial(shardline.torch.Checkpointer, host=name)
     names = {"model": model, "optimizer": adam, "manager": manager, "shardline": shardline, "store": store}
     exec(recipe("Replica groups under torchft"), names := names | {"end": 10**6, "train_one_step": train_one_step})
