@@ -44,6 +44,10 @@ def on_ranks(cluster: Cluster, count: int, work: Callable[..., T], *arguments: o
         return [each.result() for each in [pool.submit(_rank, rank, *common) for rank in range(count)]]
 
 
+_never_freed = []
+"""Torch 2.6 frees a group with the GIL, and hangs if gloo's thread still needs that to drop its last tensors."""
+
+
 def _rank(rank: int, count: int, folder: Path, env: dict[str, str], work: Callable[..., T], arguments: Any) -> T:
     os.environ.update(env, GLOO_SOCKET_IFNAME="lo", MASTER_ADDR="127.0.0.1")
     torch.set_num_threads(1)
@@ -55,6 +59,8 @@ def _rank(rank: int, count: int, folder: Path, env: dict[str, str], work: Callab
     try:
         result = work(*arguments)
         dist.barrier()
+        if not has_torch(2, 13):
+            _never_freed.append(dist.group.WORLD)
         return result
     finally:
         dist.destroy_process_group()
