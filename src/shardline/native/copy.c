@@ -323,3 +323,79 @@ int fingerprint_boxes(const int64_t *table, int64_t rows, int dimensions, const 
                       double deadline, uint32_t *hashes) {
     RETURN_OR_FAULT(fingerprint_all(table, rows, dimensions, modes, seed, deadline, hashes));
 }
+
+/* ---- The hash of a box, as a sum over its bytes. hashing.py defines it. A box's "target" is its position. ---- */
+
+enum { BLOCK_WORDS = 1024, BLOCK_BYTES = 4 * BLOCK_WORDS };
+typedef uint32_t Word __attribute__((aligned(1), may_alias));
+
+static inline uint64_t split_mix(uint64_t number) {
+    uint64_t z = (number + 1) * 0x9E3779B97F4A7C15;
+    z = (z ^ z >> 30) * 0xBF58476D1CE4E5B9;
+    z = (z ^ z >> 27) * 0x94D049BB133111EB;
+    return z ^ z >> 31;
+}
+
+static uint32_t word_keys[BLOCK_WORDS] __attribute__((aligned(64)));
+
+static __attribute__((constructor)) void make_word_keys(void) {
+    for (int i = 0; i < BLOCK_WORDS; i++) word_keys[i] = split_mix(i) >> 32 | 1;
+}
+
+static inline uint64_t block_key(uint64_t block) { return split_mix(block + BLOCK_WORDS) | 1; }
+
+static inline uint64_t weigh_byte(const uint8_t *byte, uint64_t at) {
+    return ((uint64_t)*byte << 8 * (at % 4)) * word_keys[at / 4];
+}
+
+/* The bytes lie within one block. */
+static inline uint64_t hash_piece(const uint8_t *bytes, int64_t size, uint64_t position) {
+    uint64_t sum = 0, at = position % BLOCK_BYTES;
+    for (; size && at % 4; size--) sum += weigh_byte(bytes++, at++);
+    for (int64_t i = 0; i < size / 4; i++) sum += (uint64_t)((const Word *)bytes)[i] * word_keys[at / 4 + i];
+    for (int64_t i = size & ~3; i < size; i++) sum += weigh_byte(bytes + i, at + i);
+    return sum * block_key(position / BLOCK_BYTES);
+}
+
+#ifdef __x86_64__
+__attribute__((target_clones("avx2", "default")))
+#endif
+static uint64_t hash_bytes(const uint8_t *bytes, int64_t size, uint64_t position) {
+    uint64_t sum = 0;
+    for (int64_t piece; size; bytes += piece, position += piece, size -= piece) {
+        piece = smaller(size, BLOCK_BYTES - position % BLOCK_BYTES);
+        sum += hash_piece(bytes, piece, position);
+    }
+    return sum;
+}
+
+static int hash_box(const Box *box, int depth, int64_t source, int64_t position, uint64_t *sum, Clock *clock) {
+    if (depth > 0) {
+        Axis axis = box->axes[depth - 1];
+        for (int64_t i = 0; i < axis.count; i++, source += axis.source_stride, position += axis.target_stride)
+            if (!hash_box(box, depth - 1, source, position, sum, clock)) return 0;
+        return 1;
+    }
+    for (int64_t done = 0, size; done < box->run; done += size) {
+        size = smaller(box->run - done, BYTES_PER_CLOCK_CHECK);
+        *sum += hash_bytes((const uint8_t *)(source + done), size, position + done);
+        if ((clock->bytes_until_check -= size) <= 0 && is_overdue(clock)) return 0;
+    }
+    return 1;
+}
+
+static __attribute__((noinline)) int hash_all(const int64_t *table, int64_t rows, int dimensions, double deadline,
+                                              uint64_t *hashes) {
+    Clock clock = {deadline, BYTES_PER_CLOCK_CHECK};
+    Box box;
+    for (int64_t row = 0; row < rows; row++, table += 3 + 3 * dimensions) {
+        read_box(table, dimensions, &box);
+        if (!hash_box(&box, box.depth, box.source, box.target, hashes + row, &clock)) return 0;
+    }
+    return 1;
+}
+
+/* Adds the hash of each box to `hashes`. Returns as `copy_boxes` does. */
+int hash_boxes(const int64_t *table, int64_t rows, int dimensions, double deadline, uint64_t *hashes) {
+    RETURN_OR_FAULT(hash_all(table, rows, dimensions, deadline, hashes));
+}

@@ -19,6 +19,7 @@ _TABLE = (c_void_p, c_int64, c_int)
 kernels.copy_boxes.argtypes = [*_TABLE, c_double]
 kernels.copy_range.argtypes, kernels.copy_range.restype = [*_TABLE, *[c_int64] * 3], None
 kernels.fingerprint_boxes.argtypes = [*_TABLE, c_void_p, c_uint64, c_double, c_void_p]
+kernels.hash_boxes.argtypes = [*_TABLE, c_double, c_void_p]
 kernels.copy_lent.argtypes = [c_void_p, c_int, c_void_p, c_void_p, c_int64, c_int, c_void_p, c_void_p]
 
 
@@ -94,6 +95,14 @@ class Copies:
         scratch, (table, _, dimensions) = np.empty(BLOCK_BYTES, np.uint8), self._arguments
         source = blocks.tobytes(), len(blocks), descriptor, places.tobytes()
         return bool(kernels.copy_lent(table, dimensions, segment, *source, scratch.ctypes.data))
+
+    def hashes(self, deadline: float) -> NDArray[np.uint64] | None:
+        """Hash each source as if it lay at its target, which is a position as hashing.py has it. Nothing is written.
+
+        Return None once `time.monotonic()` passes the deadline.
+        """
+        found = np.zeros(len(self._table), np.uint64)
+        return found if _is_done(kernels.hash_boxes(*self._arguments, deadline, found.ctypes.data)) else None
 
     def fingerprints(self, modes: Ints, seed: int, deadline: float) -> NDArray[np.uint64] | None:
         """Return a fingerprint of each source box, or None once `time.monotonic()` passes the deadline.
