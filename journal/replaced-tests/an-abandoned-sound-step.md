@@ -6,4 +6,4 @@
 
 **Can a history that breaks a promise pass the new check and fail the old one?** No. Some sound step must still stay, and an older one will do only for a step that a rewind has abandoned.
 
-**A second run that did not replay.** In a process that had run many other tests, seed 1 of the snapshot drills once had another digest than it has in a new one, and the next run in that process had the usual one again. The census's test now runs both of its stories in new processes. The cause is still open. Runs with the garbage collector off or eager did not show it. My guess is state that outlives a seed, such as the caches in `tiers/nodes/placement.py`. Both times the simulator ran at idle priority on a busy machine.
+**A second run that did not replay.** In a process that had run many other tests, seed 1 of the snapshot drills once had another digest than it has in a new one, and the next run in that process had the usual one again. The census's test now runs both of its stories in new processes. [The likely cause of both](../bugs/a-seed-that-did-not-replay.md) was in the simulator's locks.

@@ -42,8 +42,8 @@ class _Folder(HostFolder):
 
     def __init__(self, path: Path, agent: Process, full: set[str]) -> None:
         super().__init__(path)
-        self._full, self._locks = full, dict[int, int]()
-        """The inode of each descriptor that the agent has locked and not given to a worker. It may be closed by now."""
+        self._full, self._locks = full, dict[int, str]()
+        """The path of each descriptor that the agent has locked and not given to a worker. It may be closed by now."""
         agent.on_death.append(self._unlock)
 
     def free_bytes(self) -> int:
@@ -52,11 +52,16 @@ class _Folder(HostFolder):
     def _lock(self, path: Path, flags: int, kind: int) -> SharedMemory | None:
         lock = super()._lock(path, flags, kind)
         if lock and (flags & os.O_DIRECTORY or (flags & os.O_CREAT and path.name.startswith("mirror"))):
-            self._locks[lock.fd] = lock.inode[1]
+            self._locks[lock.fd] = _path_of(lock.fd)
         return lock
 
     def _unlock(self) -> None:
-        for fd, inode in self._locks.items():
+        for fd, path in self._locks.items():
             with contextlib.suppress(OSError):
-                if os.fstat(fd).st_ino == inode:
+                if _path_of(fd) == path:
                     fcntl.flock(fd, fcntl.LOCK_UN)
+
+
+def _path_of(fd: int) -> str:
+    """An inode would not do, since the file system reuses those, in an order that other processes change."""
+    return os.readlink(f"/proc/self/fd/{fd}").removesuffix(" (deleted)")
