@@ -3,6 +3,7 @@
 import enum
 import secrets
 from collections import Counter
+from unittest import TestCase
 
 import numpy as np
 import pytest
@@ -130,10 +131,12 @@ def resume_without_copies(store, run, rates, factor):
         ckpt.commit(1, saved)
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
         try:
-            ckpt.restore(state := state_with([99] * len(rates[rank])))
+            with TestCase().assertLogs("shardline", "WARNING") as logged:
+                ckpt.restore(state := state_with([99] * len(rates[rank])))
         except InvalidInputError as error:
             assert "may_differ=['scheduler.base_lrs']" in str(error)
             return "refused"
+    assert sum("only one stage's 'scheduler'" in line for line in logged.output) == 1
     return state["scheduler"].base_lrs, state["scheduler"].get_last_lr()
 
 
