@@ -16,6 +16,7 @@ from typing import Annotated, Any
 
 import typer
 
+from shardline.errors import UnavailableError
 from shardline.native.library import isal
 from shardline.rpc.config import parse_address
 from shardline.rpc.metrics import Metric, serve_metrics
@@ -26,6 +27,7 @@ log = logging.getLogger(__name__)
 
 _COLLECTION_SECONDS, _COLLECTION_SECONDS_MAX = 10.0, 120.0
 """Between collections. A process that is paused during one would otherwise put the next off for hours."""
+_PORT_SECONDS = 1.0
 
 
 class LogFormat(StrEnum):
@@ -39,7 +41,9 @@ Advertise = Annotated[
 ]
 # Metrics let Prometheus raise alerts. They are off because their port needs no token. Turn them on in a store that is
 # monitored. Their gain was not measured. See journal/small-switches.md.
-Metrics = Annotated[str | None, typer.Option(help="The host:port for Prometheus's /metrics, which needs no token.")]
+_METRICS_HELP = "The host:port for Prometheus's /metrics, which needs no token."
+Metrics = Annotated[str | None, typer.Option(help=_METRICS_HELP)]
+AgentMetrics = Annotated[str | None, typer.Option(envvar="SHARDLINE_AGENT_METRICS", help=_METRICS_HELP)]
 # JSON logs can be parsed. They are off because people read text more easily. Turn them on for a collector of logs.
 # Their gain was not measured. See journal/small-switches.md.
 Logs = Annotated[LogFormat, typer.Option(envvar="SHARDLINE_LOG_FORMAT", help="Logs go to standard error.")]
@@ -66,10 +70,18 @@ def begin_logging(log_format: LogFormat) -> None:
 
 
 def run_server(
-    main: Callable[[], Coroutine[Any, Any, None]], metrics_address: str | None, describe: Callable[[], Iterable[Metric]]
+    main: Callable[[], Coroutine[Any, Any, None]],
+    metrics_address: str | None,
+    describe: Callable[[], Iterable[Metric]],
+    waits_for_port: bool = False,
 ) -> None:
-    """Run a server, which must survive being killed. Only an agent also stops in order, as it may hold a snapshot."""
-    metrics_listener = listen(metrics_address) if metrics_address else None
+    """Run a server, which must survive being killed. Only an agent also stops in order, as it may hold a snapshot.
+
+    One that `waits_for_port` serves without metrics meanwhile. A job must not fail because another's agent has that.
+    """
+    if metrics_address:
+        parse_address(metrics_address)
+    metrics_listener = listen(metrics_address) if metrics_address and not waits_for_port else None
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     # Collections that walk every waiting connection make a server's work grow faster than its clients do.
@@ -77,13 +89,17 @@ def run_server(
     gc.set_threshold(1_000_000)
     sys.setswitchinterval(0.001)  # the event loop needs the GIL back after every system call
 
+    async def serve_on(address: str, background: TaskScope) -> None:
+        listener = metrics_listener or await _listen_when_free(address)
+        background.keep_running(lambda: serve_metrics(listener, describe))
+
     async def run() -> None:
         isal()  # a server that lacks it must fail now, and not at its first save
         reserve_threads()
         asyncio.get_running_loop().call_later(_COLLECTION_SECONDS, _collect_garbage)
         background = TaskScope()
-        if metrics_listener:
-            background.keep_running(lambda: serve_metrics(metrics_listener, describe))
+        if metrics_address:
+            background.spawn(serve_on(metrics_address, background))
         await main()
 
     # Left to itself, the command line library would exit on an interrupt or a broken pipe without a word.
@@ -94,6 +110,18 @@ def run_server(
     except Exception:
         log.exception("The server has failed")
         raise typer.Exit(1) from None
+
+
+async def _listen_when_free(address: str) -> socket.socket:
+    has_warned = False
+    while True:
+        try:
+            return listen(address)
+        except UnavailableError as error:
+            if not has_warned:
+                log.warning("This agent serves no metrics yet, and will keep trying. %s", error)
+            has_warned = True
+        await asyncio.sleep(_PORT_SECONDS)
 
 
 def _collect_garbage() -> None:

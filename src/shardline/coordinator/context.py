@@ -9,6 +9,7 @@ from shardline.coordinator.launch.warm import WarmLookup
 from shardline.coordinator.manifests import ManifestStore
 from shardline.coordinator.records.interface import RunRecords
 from shardline.coordinator.status.traces import RecentTraces
+from shardline.format.records import FailedCommit
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.peer_api import Asker
 from shardline.rpc.client import Client
@@ -27,6 +28,11 @@ class RunMeasurements:
     stall_seconds: float | None = None
     commit_seconds: float | None = None
     given_up: str = ""
+    failure: FailedCommit | None = None
+    """The last one. The record lacks those that needed no write."""
+    archived_step: int | None = None
+    archived_work_at: float | None = None
+    """When that step was committed, or before the first copy, when a job with an archive first called."""
 
 
 class LeaderContext:

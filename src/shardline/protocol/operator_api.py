@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from shardline.format.records import Held, Maintenance, SaveId, Seen
+from shardline.format.records import FailedCommit, Held, Maintenance, SaveId, Seen
 from shardline.protocol.coordinator_api import SlowHost
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import DiskFault
@@ -40,8 +40,13 @@ ProblemCode = Literal[
     "uneven_racks",
     "archive_failing",
     "unfinished_copy",
+    "commits_failing",
+    "commits_overdue",
+    "not_sound",
 ]
 """Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
+RunState = Literal["running", "rescuing", "stopped", "lost", "silent"]
+"""docs/monitoring.md explains each."""
 
 
 class Problem(msgspec.Struct, frozen=True):
@@ -115,6 +120,14 @@ class RunInfo(msgspec.Struct):
     restore_seconds: float | None
     given_up: str = ""
     """The last warning that a restore has gone on without a snapshot, with its step and the reason."""
+    state: RunState = "stopped"
+    steps_at_risk: int | None = 0
+    """From the latest commit to the newest step that the job is known to have staged. None if its job is silent."""
+    last_failure: FailedCommit | None = None
+    risks: list[Problem] = []
+    """Why `status --check` fails."""
+    archived_step: int | None = None
+    archive_lag_seconds: float | None = None
 
 
 class PinInfo(msgspec.Struct):

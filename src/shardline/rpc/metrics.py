@@ -5,7 +5,7 @@ import contextlib
 import socket
 import time
 from collections.abc import Callable, Iterable, Mapping
-from typing import Any, NamedTuple, NoReturn
+from typing import Any, NamedTuple, NoReturn, cast
 
 from shardline.limits import CONTROL_SECONDS, KIB
 from shardline.rpc.server import accept_forever
@@ -25,6 +25,17 @@ class Metric(NamedTuple):
     """Their names, with spaces between."""
 
 
+def _joined(metrics: Iterable[Metric]) -> Iterable[Metric]:
+    """An agent may lead several runs, and Prometheus takes each name once. Figures without labels add up."""
+    joined: dict[str, Metric] = {}
+    for metric in metrics:
+        if earlier := joined.get(metric.name):
+            ours, theirs = cast(Any, metric.values), cast(Any, earlier.values)
+            metric = metric._replace(values={**theirs, **ours} if metric.labels else theirs + ours)
+        joined[metric.name] = metric
+    return joined.values()
+
+
 def render(metrics: Iterable[Metric]) -> bytes:
     # Imported late, since most agents are never scraped, and a job waits while they start.
     from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
@@ -32,7 +43,7 @@ def render(metrics: Iterable[Metric]) -> bytes:
 
     class Snapshot:
         def collect(self) -> Iterable[Any]:
-            for name, text, values, labels in metrics:
+            for name, text, values, labels in _joined(metrics):
                 kind = CounterMetricFamily if name.endswith("_total") else GaugeMetricFamily
                 family = kind(f"shardline_{name}", text, labels=labels.split())
                 for key, value in values.items() if isinstance(values, Mapping) else [((), values)]:

@@ -16,7 +16,7 @@ from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.records import doubts, rules
 from shardline.coordinator.records.interface import RunRecords
 from shardline.errors import LaunchError
-from shardline.format.records import abridge
+from shardline.format.records import Checkpoint, abridge
 from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS
 from shardline.protocol import archive_api as api
 from shardline.protocol.coordinator_api import ArchiveView, HostStatus, NodeSet
@@ -74,12 +74,15 @@ class Archiving:
         self._is_asked = self._is_final = False
         self._occasion: object = None
         self._dealing: _Dealing | None = None
+        self._being_copied: list[Checkpoint] = []
+        """The source of the last round, which retention may take before the archivist reports."""
         self._changed = Notifier()
 
     def hear(self, host_status: HostStatus) -> None:
         if host_status.has_archive:
             self._agents[host_status.agent] = None
             self._is_closing |= host_status.awaits_archive
+            self._ledger.figures.archived_work_at = self._ledger.figures.archived_work_at or clock.calendar_time()
 
     def look(self, now: float) -> ArchiveView | None:
         if not self._agents:
@@ -111,7 +114,10 @@ class Archiving:
                 await self._records.fence.confirm()
                 self._require_archivist(request.agent)
                 if not (self._dealing and self._dealing.round == request.round):
-                    self._dealing = _Dealing(request)
+                    self._dealing, source = _Dealing(request), request.round.source.serial
+                    self._being_copied = [
+                        each for each in rules.readable(self._ledger.run).values() if each.serial == source
+                    ]
             case api.FollowRound(heard=heard):
                 if not (dealing and dealing.round.id == request.round):
                     return api.RoundNews(None)
@@ -191,11 +197,18 @@ class Archiving:
             self._dealing, self._is_refused = None, report.is_refusal
             if not report.trouble:
                 self._archived = self._settled = report.identity
+                self._note_archived(report.identity)
                 inherited = (each for each in self._ledger.run.checkpoints if each.epoch != self._ledger.record.epoch)
                 self._is_inherited = any(each.identity == report.identity for each in inherited)
             elif self._is_awaited:
                 # An outage settles a newer step too, or the launch would stay for two failures. A refusal is of one.
                 self._settled = report.identity if report.is_refusal else self._latest
+
+    def _note_archived(self, identity: int) -> None:
+        figures, run = self._ledger.figures, self._ledger.run
+        for each in (*rules.readable(run).values(), *self._being_copied):
+            if each.identity == identity:
+                figures.archived_step, figures.archived_work_at = each.step, each.committed_at
 
     def _take_back(self, dealing: _Dealing, now: float) -> None:
         if now - dealing.checked_at < CONTROL_SECONDS:

@@ -6,12 +6,15 @@ from shardline.format.records import Run
 from shardline.protocol.operator_api import Problem
 
 
+def archive_trouble(run: Run) -> str:
+    return next((each.archive_trouble for each in run.launches if each.epoch == run.writer_epoch), "")
+
+
 def warnings(runs: Mapping[str, Run]) -> Iterator[Problem]:
     for name, run in sorted(runs.items()):
-        for launch in run.launches:
-            if launch.archive_trouble and launch.epoch == run.writer_epoch:
-                remedy = "Mend the archive. If the job has ended, `shardline copy` archives its last commit."
-                yield Problem("archive_failing", f"Run {name!r}: {launch.archive_trouble}", remedy)
+        if trouble := archive_trouble(run):
+            remedy = "Mend the archive. If the job has ended, `shardline copy` archives its last commit."
+            yield Problem("archive_failing", f"Run {name!r}: {trouble}", remedy)
         if steps := ", ".join(str(each.step) for each in run.arrivals):
             yield Problem(
                 "unfinished_copy",

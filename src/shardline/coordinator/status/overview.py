@@ -7,7 +7,7 @@ from shardline.coordinator.launch.state import LaunchState
 from shardline.coordinator.nodes.context import NodeContext
 from shardline.coordinator.nodes.health import NodeHealth, NodeState, count_domains
 from shardline.coordinator.records.store import Records
-from shardline.coordinator.status import copies, hosts, problems
+from shardline.coordinator.status import copies, hosts, metrics, problems
 from shardline.coordinator.status.activity import Activity
 from shardline.coordinator.upkeep.repair import Repair
 from shardline.limits import MIB, RESERVED_BYTES
@@ -19,16 +19,6 @@ from shardline.rpc.metrics import Metric
 _UNHEARD = NodeReport("", Origin(), Page(), Traffic(), 0, 0)
 _LARGE_RECORD_SHARE = 0.6
 """A run that keeps a commit every 20 minutes then has over a month left."""
-_OF_SAVES = ("committed", "skipped", "failed")
-_OF_SNAPSHOTS = ("held", "staged", "unmirrored", "skipped", "failed")
-"""A launch that has turned the mirror off counts as "unmirrored", so that its choice sets off no alert."""
-_OF_RUNS = {
-    "held_step": "The newest snapshot that is held.",
-    "held_age_seconds": "Since that snapshot was taken.",
-    "stall_seconds": "Of the last save or snapshot, on its slowest rank.",
-    "commit_seconds": "Of the last commit.",
-    "restore_seconds": "Of the last restore.",
-}
 
 
 class Overview(Activity):
@@ -76,13 +66,7 @@ class Overview(Activity):
         )
 
     def metrics(self) -> Iterator[Metric]:
-        runs, infos, repairs = self._records.runs, self.runs(), self._repairs()
-        latest = {name: run.checkpoints[-1] for name, run in runs.items() if run.checkpoints}
-        saves = {(run, status): self._figures(run).saves[status] for run in runs for status in _OF_SAVES}
-        snapshots = {(run, status): self._figures(run).snapshots[status] for run in runs for status in _OF_SNAPSHOTS}
-        writers, tolerates = dict.fromkeys(runs, 0), dict[str, int]()
-        for launch, session in self._launch_states.items():
-            writers[launch.run] = writers.get(launch.run, 0) + session.count_writers()
+        repairs, tolerates = self._repairs(), dict[str, int]()
         for save, health in self._repair.health.items():
             tolerates[save.run] = min(health.tolerates, tolerates.get(save.run, health.tolerates))
         up = {name: node.up for name, node in self._registry.nodes.items()}
@@ -92,28 +76,14 @@ class Overview(Activity):
             for kind in get_args(DiskFaultKind)
         }
         writable = [node for node in self._registry.staying() if node.is_writable]
-        in_flight = sum(len(session.saves.ledger.in_flight()) for session in self._launch_states.values())
-        committed_at = {run: each.committed_at for run, each in latest.items()}
 
         yield Metric("node_up", "Whether the node answers the leader.", up, "node")
         yield Metric("node_disk_fault", "Whether the node's disk has that fault.", faults, "node fault")
         yield Metric("domains_up", "Failure domains that take saves.", count_domains(writable))
         yield Metric("spare_voters", "Voters that a majority can do without.", self._context.voters.spare_votes())
         yield Metric("refused", "Processes that the leader keeps out.", len(self._registry.admission.refused()))
-        yield Metric("saves_total", "Saves decided by this leader.", saves, "run status")
-        yield Metric("snapshots_total", "Snapshots decided by this leader.", snapshots, "run status")
-        for name, text in _OF_RUNS.items():
-            known = {each.run: value for each in infos if (value := getattr(each, name)) is not None}
-            yield Metric(name, text, known, "run")
-        yield Metric("saves_in_flight", "Saves that have no outcome yet.", in_flight)
-        yield Metric("writers", "Ranks that may save.", writers, "run")
-        yield from hosts.metrics(self._launch_states)
-        yield Metric("checkpoints", "Kept.", {name: len(run.checkpoints) for name, run in runs.items()}, "run")
-        yield Metric("last_commit_timestamp_seconds", "By the clock of the leader then.", committed_at, "run")
-        yield Metric("last_commit_step", "The latest step.", {run: each.step for run, each in latest.items()}, "run")
-        yield Metric("last_commit_bytes", "Without parity.", {run: each.size for run, each in latest.items()}, "run")
+        yield from metrics.of_runs(self._context, self._launch_states)
         yield Metric("tolerated_node_losses", "Domains that the least safe checkpoint can lose.", tolerates, "run")
-        yield Metric("pins", "Restores that hold a checkpoint.", len(self.pins()))
         yield Metric("fragments_lacking", "Fragments that repair has yet to make.", repairs.lacking)
         yield Metric("fragments_rebuilt_total", "Fragments that repair has made.", repairs.rebuilt)
 

@@ -1,0 +1,113 @@
+"""Judges whether a run's work is protected. Pure.
+
+The record alone gives an answer, so that one can be had from any machine. The run's leader adds what it sees.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from shardline.coordinator.records import rules
+from shardline.format.records import FailedCommit, Launch, Run
+from shardline.format.soundness import newest_sound
+from shardline.protocol.operator_api import Problem, RunState
+
+
+class Sight(NamedTuple):
+    """What a leader sees of a launch whose hosts call it."""
+
+    has_workers: bool
+    uncommitted_step: int | None
+    """The newest that all ranks have staged, and that can still commit."""
+    waited_seconds: float
+    """For how long it has had snapshots that wait for a commit."""
+    hindrance: str
+
+
+class Protection(NamedTuple):
+    state: RunState
+    steps_at_risk: int | None
+    last_failure: FailedCommit | None
+    risks: list[Problem]
+
+
+def job_of(run: Run) -> Launch | None:
+    """The launch that has last saved, unless a rewind has fenced it. Before any has, the newest that may."""
+    able = [each for each in run.launches if not (each.read_only or rules.why_fenced(run, each))]
+    return next((each for each in able if each.epoch == run.writer_epoch), able[-1] if able else None)
+
+
+def judge(run: Run, sight: Sight | None, unrecorded: FailedCommit | None, now: float) -> Protection:
+    """`sight` is of `job_of(run)`, `unrecorded` is the last failure that this leader has seen, and `now` is a date."""
+    job, latest = job_of(run), rules.find_step(run, None)
+    if job is None:
+        return Protection("stopped", 0, run.failure, list(_unsound(run)))
+    failure = unrecorded if unrecorded and unrecorded.epoch == job.epoch else run.failure
+    is_current = failure is not None and (failure.epoch, failure.commits) == (job.epoch, run.commits)
+    failing = failure if is_current else None
+    state = _state(job, sight, bool(failing))
+    steps = [sight and sight.uncommitted_step, job.unsaved and job.unsaved.step, failing and failing.step]
+    newest = max((each for each in steps if isinstance(each, int)), default=None)
+    at_risk = 0 if newest is None else max(newest - (latest.step if latest else 0), 0)
+    risks = [*_failing(run, job, sight, failing), *_overdue(run, job, sight, state, now), *_unsound(run)]
+    return Protection(state, None if state == "silent" and newest is None else at_risk, failure, risks)
+
+
+def storage_fails(run: str, why: str) -> Problem:
+    remedy = "Mend the store, or make room in it. The job holds its snapshots meanwhile, so keep its agents running."
+    return Problem("commits_failing", f"Run {run!r} can commit nothing. {why}", remedy)
+
+
+def _state(job: Launch, sight: Sight | None, is_failing: bool) -> RunState:
+    if sight and sight.has_workers:
+        return "running"
+    if job.unsaved and job.unsaved.reason:
+        return "lost"
+    if sight and sight.uncommitted_step is not None:
+        return "rescuing"
+    if job.unsaved or not (sight or job.has_ended or job.is_drained or job.roster is None):
+        return "silent"
+    return "lost" if is_failing else "stopped"
+
+
+def _failing(run: Run, job: Launch, sight: Sight | None, failing: FailedCommit | None) -> Iterator[Problem]:
+    has_workers = bool(sight and sight.has_workers)
+    if job.unsaved and job.unsaved.reason and not has_workers:
+        what = "its last snapshot" if job.unsaved.step is None else f"step {job.unsaved.step}"
+        remedy = "Start the job again. To accept the loss without that, `shardline rewind` to the latest step."
+        yield Problem("commits_failing", f"Run {run.name!r} has lost {what}: {job.unsaved.reason}", remedy)
+    elif failing:
+        cause = f"Run {run.name!r} has failed to commit step {failing.step}, and {_since(run)}: {failing.reason}"
+        remedy = "Mend the cause. If the store is too slow for `save_deadline`, restart the job with a longer one."
+        yield Problem("commits_failing", cause, remedy)
+    elif sight and sight.hindrance and (has_workers or sight.uncommitted_step is not None):
+        yield storage_fails(run.name, sight.hindrance)
+
+
+def _overdue(run: Run, job: Launch, sight: Sight | None, state: RunState, now: float) -> Iterator[Problem]:
+    if not (job.cadence and job.may_have_a_snapshot) or state in ("stopped", "lost"):
+        return
+    last = max([job.cadence.since, *(each.committed_at for each in run.checkpoints if each.epoch == job.epoch)])
+    seconds = sight.waited_seconds if sight and state != "silent" else now - last
+    if seconds > job.cadence.seconds:
+        cause = (
+            f"Run {run.name!r} has gone {seconds:,.0f} s without a commit, where `commit_every` and `save_deadline` "
+            f"allow {job.cadence.seconds:,.0f} s."
+        )
+        remedy = "Read the job's log, and try `shardline flush`."
+        if state == "silent":
+            cause += " Its job has not closed, and does not answer here."
+            remedy = "If the job is gone, start it again, or give it up with `shardline rewind` to the latest step."
+        yield Problem("commits_overdue", cause, remedy)
+
+
+def _unsound(run: Run) -> Iterator[Problem]:
+    if run.checkpoints and (latest := run.checkpoints[-1]).nans:
+        remedy = "No step of it is sound."
+        if sound := newest_sound(run):
+            remedy = f"Find the cause with `shardline report`. `shardline rewind` to `sound` gives step {sound.step}."
+        remedy += " If those NaNs mean nothing, name the tensors in `may_be_nan`."
+        yield Problem("not_sound", f"The latest step of run {run.name!r}, {latest.step}, has {latest.nans}.", remedy)
+
+
+def _since(run: Run) -> str:
+    return f"stays at step {run.checkpoints[-1].step}" if run.checkpoints else "has no checkpoint"
