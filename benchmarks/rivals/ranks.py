@@ -1,21 +1,26 @@
 """The ranks of the comparisons with DCP: one state of DTensors, two libraries that save it, and one stopwatch."""
 
+import gc
 import logging
 import math
 import os
 import secrets
 import shutil
+import signal
 import socket
+import sys
 import time
 from collections.abc import Callable, Container, Iterator
 from concurrent.futures import Future
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
+import psutil
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
@@ -38,6 +43,10 @@ DTYPES = {"weight": torch.bfloat16, "master": torch.float32, "mean": torch.float
 ROW_BYTES = LAYERS * COLUMNS * sum(dtype.itemsize for dtype in DTYPES.values())
 WORKERS_PER_HOST = 8
 SETTLE_SECONDS = 2  # a disk stays busy for a while after a deletion
+HUNG_SECONDS = 300
+
+_last_lap: Any = None
+"""When a rank last began a lap, in memory that its launcher watches."""
 
 Mesh = tuple[int, int]
 """Data-parallel by tensor-parallel."""
@@ -138,6 +147,13 @@ class Client(NamedTuple):
     restore: Callable[[int], object]
 
 
+def async_options(tensors: dict[str, Any]) -> dict[str, Any]:
+    """It makes a private call, because the public way pins memory and so needs an accelerator."""
+    stager = BlockingAsyncStager(cache_staged_state_dict=True)
+    stager.state_dict_cache = _create_cpu_state_dict(tensors, share_memory=True)
+    return {"async_stager": stager, "async_checkpointer_type": AsyncCheckpointerType.PROCESS}
+
+
 @dataclass(frozen=True)
 class Dcp:
     storage: Storage
@@ -148,13 +164,11 @@ class Dcp:
 
     @contextmanager
     def join(self, state: State) -> Iterator[Client]:
-        stager = BlockingAsyncStager(cache_staged_state_dict=True)
         options: dict[str, Any] = {"planner": dcp.DefaultSavePlanner(enable_plan_caching=True)}
 
         def prepare() -> None:
-            if not self.blocking:  # a private call, because the public way pins memory and so needs an accelerator
-                stager.state_dict_cache = _create_cpu_state_dict(state.dtensors, share_memory=True)
-                options.update(async_stager=stager, async_checkpointer_type=AsyncCheckpointerType.PROCESS)
+            if not self.blocking:
+                options.update(async_options(state.dtensors))
 
         def before_save(step: int) -> None:
             options["storage_writer"] = self.storage.writer(step)
@@ -182,7 +196,7 @@ class Shardline:
     workers_max: int
 
     def make_cold(self) -> None:
-        for host in {_host(rank) for rank in range(self.workers_max)}:
+        for host in {host_of(rank) for rank in range(self.workers_max)}:
             stop_agent(self.store, host)
 
     @contextmanager
@@ -195,7 +209,7 @@ class Shardline:
             rank=rank,
             world_size=dist.get_world_size(),
             launch=launch[0],
-            host=_host(rank),
+            host=host_of(rank),
             keep_last=1,
             overwrite=True,
         ) as checkpointer:
@@ -259,7 +273,14 @@ def time_restores(state: State, systems: list[System], files: Path, step: int, r
 
 
 def launch(mesh: Mesh, rows: int, job: Callable[..., Any], *arguments: object) -> Any:
-    """Run `job(state, *arguments)` in a new process for each rank, and return rank 0's result."""
+    return run_ranks(math.prod(mesh), partial(State, mesh, rows), job, *arguments)
+
+
+def run_ranks(count: int, make_state: Callable[[], Any], job: Callable[..., Any], *arguments: object) -> Any:
+    """Run `job(make_state(), *arguments)` in a new process for each rank, and return rank 0's result.
+
+    The ranks are forked from a server that has only imported the libraries, and never from a process with threads.
+    """
     listener = socket.create_server((HOST, 0))  # a TCPStore's own would listen on every interface
     port = listener.getsockname()[1]
     _meeting_point = dist.TCPStore(
@@ -270,23 +291,64 @@ def launch(mesh: Mesh, rows: int, job: Callable[..., Any], *arguments: object) -
     os.environ.update(
         SHARDLINE_ADDRESS=HOST, GLOO_SOCKET_IFNAME="lo", OMP_NUM_THREADS="1", AWS_EC2_METADATA_DISABLED="true"
     )
-    result = torch.multiprocessing.get_context("spawn").SimpleQueue()
-    torch.multiprocessing.spawn(_run_rank, (mesh, rows, port, result, job, arguments), nprocs=mesh[0] * mesh[1])
+    os.environ.update(PYTHONFAULTHANDLER="1", BENCHMARK_OF=str(os.getpid()))  # agents are nobody's children
+    context = torch.multiprocessing.get_context("forkserver")
+    context.set_forkserver_preload([__name__, "shardline.torch"])
+    result, last_lap = context.SimpleQueue(), context.Value("d", time.monotonic())
+    given = count, dict(os.environ), result, last_lap, make_state, job, arguments
+    ranks = torch.multiprocessing.start_processes(_run_rank, given, count, join=False, start_method="forkserver")
+    try:
+        while not ranks.join(1):
+            if time.monotonic() - last_lap.value > HUNG_SECONDS:
+                _dump_stacks()
+                raise TimeoutError(f"No lap began in {HUNG_SECONDS} s. The agents' stacks are in their logs.")
+    finally:
+        for each in ranks.processes:
+            each.kill()
     return result.get()
 
 
 def _run_rank(
-    rank: int, mesh: Mesh, rows: int, port: int, result: Any, job: Callable[..., Any], arguments: tuple[object, ...]
+    rank: int,
+    count: int,
+    environment: dict[str, str],
+    result: Any,
+    last_lap: Any,
+    make_state: Callable[[], Any],
+    job: Callable[..., Any],
+    arguments: tuple[object, ...],
 ) -> None:
-    dist.init_process_group("gloo", store=dist.TCPStore(HOST, port), rank=rank, world_size=mesh[0] * mesh[1])
-    mine = job(State(mesh, rows), *arguments)
+    global _last_lap
+    _last_lap = last_lap
+    os.environ.clear()
+    os.environ.update(environment)
+    dist.init_process_group(
+        "gloo", store=dist.TCPStore(HOST, int(os.environ["MASTER_PORT"])), rank=rank, world_size=count
+    )
+    state = make_state()
+    gc.collect()  # after a fork, the first one copies pages
+    mine = job(state, *arguments)
     if rank == 0:
         result.put(mine)
     dist.barrier()
+    for each in torch.multiprocessing.active_children():  # DCP's
+        each.kill()
     dist.destroy_process_group()
 
 
+def _dump_stacks() -> None:
+    """With PYTHONFAULTHANDLER, a process writes the stacks of all its threads as it aborts."""
+    for process in psutil.process_iter():
+        with suppress(psutil.Error):
+            if process.pid == os.getpid() or process.environ().get("BENCHMARK_OF") != str(os.getpid()):
+                continue
+            print(f"Process {process.pid}:", file=sys.stderr, flush=True)
+            process.send_signal(signal.SIGABRT)
+            time.sleep(0.1)
+
+
 def start_together() -> float:
+    _last_lap.value = time.monotonic()
     dist.barrier()
     return time.perf_counter()
 
@@ -298,7 +360,7 @@ def record(seconds: Seconds, **mine: float) -> None:
         seconds.setdefault(name, []).append(value)
 
 
-def _host(rank: int) -> str:
+def host_of(rank: int) -> str:
     return f"peers-host{rank // WORKERS_PER_HOST}"
 
 
@@ -322,12 +384,12 @@ def _is_committed(save: Save, seconds: float) -> bool:
 
 
 @contextmanager
-def scratch(parent: Path | None) -> Iterator[Path]:
+def scratch(parent: Path | None, settle_seconds: float = SETTLE_SECONDS) -> Iterator[Path]:
     """A folder that leaves the disk empty and at rest for the next system."""
     with TemporaryDirectory(prefix="peers-", dir=parent) as folder:
         yield Path(folder).resolve()
     os.sync()
-    time.sleep(SETTLE_SECONDS)
+    time.sleep(settle_seconds)
 
 
 def drop_page_cache(folder: Path) -> None:

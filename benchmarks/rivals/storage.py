@@ -30,7 +30,6 @@ from benchmarks.rivals.ranks import (
     Seconds,
     Settings,
     Shardline,
-    State,
     System,
     drop_page_cache,
     launch,
@@ -116,7 +115,14 @@ class PlainHttp:
         return urllib.request.urlopen(urllib.request.Request(url, data, method=method))
 
 
-def time_plain(_: State, client: PlainFiles | PlainHttp, files: Path, size: int, repeats: int) -> Seconds:
+def time_plain(
+    _: object,
+    client: PlainFiles | PlainHttp,
+    files: Path,
+    size: int,
+    repeats: int,
+    settle_seconds: float = SETTLE_SECONDS,
+) -> Seconds:
     """The ranks write equal shares of the state's unique bytes, and read them back cold."""
     share = size // dist.get_world_size() // _PLAIN_STREAMS // PAGESIZE * PAGESIZE
     buffers = {secrets.token_hex(8): _in_huge_pages(share) for _ in range(_PLAIN_STREAMS)}
@@ -127,7 +133,7 @@ def time_plain(_: State, client: PlainFiles | PlainHttp, files: Path, size: int,
             buffer[:] = content
         if dist.get_rank() == 0:
             drop_page_cache(files)
-            time.sleep(SETTLE_SECONDS)
+            time.sleep(settle_seconds)
         start = start_together()
         with ThreadPoolExecutor() as pool:
             list(pool.map(move, buffers, buffers.values()))

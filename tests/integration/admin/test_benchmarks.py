@@ -32,6 +32,7 @@ JOB = "--gib 0.016 --writers 4"
 RUNS = {
     "full_count": Tiny("--model dense --writers 8 --size 4MiB --restores 2", r"On 12: out of storage[^|]*\| \d"),
     "peers": Tiny(f"{RANKS} --saves 2 --no-seaweedfs", "Seconds lost a day", "peers"),
+    "ratios": Tiny("hsdp tiny --scale 0.001 --ranks 4 --tries 1", "tiny: A job that loads"),
     "rivals.dcp_planning": Tiny("--writers 4 --readers 6 --tensors 3", r'"coordinator_seconds": \d'),
     "rivals.from_memory": Tiny(RANKS, r'"readers": \[1, 2\]', "from_memory"),
     "scale": Tiny(
