@@ -14,7 +14,7 @@ from shardline.bench import workload
 from shardline.bench.rank import optimizer_entries
 from shardline.format.tables import pack_layout
 from shardline.plan.boxes import PER_RANK, VALUE, Ints, Tensor, shapes_of, starts_of
-from shardline.plan.layout import Holdings, Layout, cut_rows
+from shardline.plan.layout import Holdings, Layout
 
 _STATES = (("model", "bfloat16"), ("master", "float32"), ("exp_avg", "float32"), ("exp_avg_sq", "float32"))
 _ITEMSIZES = {"bfloat16": 2, "float32": 4, VALUE: 9, PER_RANK: 8192}
@@ -49,11 +49,10 @@ class Kind(StrEnum):
 class RankState(NamedTuple):
     layout: bytes
     fingerprints: Ints
-    balances: int
 
     def samples(self, step: int) -> bytes:
         """Copies of a box agree, and all else differs, from step to step too."""
-        return (self.fingerprints * (2 * step + 1)).tobytes() + bytes(8 * self.balances)
+        return (self.fingerprints * (2 * step + 1)).tobytes()
 
 
 class _Tensors:
@@ -186,4 +185,4 @@ def _state_of(held: list[_Held], rank: int) -> RankState:
     boxes = Holdings.concatenate(tables)[np.array(order)]
     fingerprints = (boxes.tensor + (boxes.lo[:, 0] << 32)) * 0x1E3779B97F4A7C15
     boxes.tensor[:] = np.arange(len(boxes))
-    return RankState(pack_layout(Layout([tensors[each] for each in order], boxes)), fingerprints, len(cut_rows(boxes)))
+    return RankState(pack_layout(Layout([tensors[each] for each in order], boxes)), fingerprints)

@@ -54,13 +54,13 @@ def verdict(copies: list[Copy], per_host: int) -> list[str] | str:
         plan = make_plan(b"", {host.digest: host.layout for host in hosts})
         for host, share in zip(hosts, plan.assignments.values(), strict=True):
             found = host.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in host.ranks])
-            rows = np.union1d(np.flatnonzero(share.hashes), np.flatnonzero(host.is_bundled))
-            host.add_fingerprints(found, [copies[rank].arena for rank in host.ranks], rows, step=1)
+            rows = np.concatenate(host.batches(np.pad(share.hashes, (0, len(host) - len(share.hashes)))))
+            host.add_fingerprints(found, [copies[rank].arena for rank in host.ranks], rows)
             reports.append(host.report(found))
     except InvalidInputError as error:
         return str(error)
     try:
-        said = plan.copy_check.compare(*zip(*reports, strict=True))
+        said = plan.copy_check.compare(*zip(*reports, strict=True), {}.get)
     except InvalidInputError as error:
         said = str(error)
     assert plan.tallies_cancel(reports) == (said == [])
@@ -73,11 +73,12 @@ def verdict_box_by_box(copies: list[Copy]) -> list[str] | str:
     for rank, copy in enumerate(copies):
         host = HostLayout([rank], [copy.layout])
         found = host.samples([copy.make(time.monotonic() + 600) or b""])
-        whole = np.flatnonzero(unpack_layout(copy.layout).boxes.replicas[host._order] == 1)
-        host.add_fingerprints(found, [copy.arena], whole, step=1)
+        host.add_fingerprints(found, [copy.arena], np.arange(len(host)))
         samples.append(found[np.argsort(host._order)].tobytes())
     try:
-        return plan_save(unpack_layout(each.layout) for each in copies).copy_check.compare(samples, [{}] * len(copies))
+        return plan_save(unpack_layout(each.layout) for each in copies).copy_check.compare(
+            samples, [{}] * len(copies), {}.get
+        )
     except InvalidInputError as error:
         return str(error)
 
@@ -177,8 +178,8 @@ def test_a_report_with_too_few_fingerprints_is_refused() -> None:
     (host,) = pack(stage([{"a": 1, "b": 2}] * 2), 2)
     check = make_plan(b"", {b"": host.layout}).copy_check
     for samples, deviations in (bytes(8), {}), (bytes(16), {0: {1: bytes(8)}}):
-        with pytest.raises(DataLossError, match="did not sample every box"):
-            check.compare([samples], [deviations])
+        with pytest.raises(DataLossError, match="did not hash every box"):
+            check.compare([samples], [deviations], {}.get)
 
 
 SCALAR = Tensor("a", "int8", ())

@@ -54,12 +54,12 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
         found = packing.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in ranks])
         uploads, hashes = (np.pad(each, (0, len(packing) - len(each))) for each in (share.uploads, share.hashes))
         for rows in packing.batches(hashes):
-            packing.add_fingerprints(found, arenas, rows, step=1)
+            packing.add_fingerprints(found, arenas, rows)
         reports.append(packing.report(found))
         part, starts = InMemory(arenas, packing.places(uploads), []), segment_starts(share.size)
         for number, spans in enumerate((part.spans(start, starts.step) for start in starts), share.first_segment):
             segments[number] = b"".join(ctypes.string_at(pointer, size) for pointer, size in spans.tolist())
-    assert plan.copy_check.compare(*zip(*reports, strict=True)) == []
+    assert plan.copy_check.compare(*zip(*reports, strict=True), {}.get) == []
     return plan.page_index, segments
 
 

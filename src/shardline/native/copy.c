@@ -13,7 +13,6 @@
 #define AXES_MAX 32
 #define BYTES_PER_CLOCK_CHECK (16 << 20)
 #define STREAM_BYTES_MIN 4096
-#define ITEMS_PREFETCHED 64
 
 typedef struct {
     int64_t count, source_stride, target_stride;
@@ -39,7 +38,6 @@ static void read_box(const int64_t *row, int dimensions, Box *box) {
 }
 
 static inline int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
-static inline int64_t larger(int64_t a, int64_t b) { return a > b ? a : b; }
 
 /* Writes past the cache, so the target is never read. The C library does that only for one huge copy. */
 static void stream(char *target, const char *source, int64_t size) {
@@ -197,131 +195,6 @@ void copy_range(const int64_t *table, int64_t rows, int dimensions, int64_t star
         read_box(table, dimensions, &box);
         visit_box(&box, box.depth, box.source, box.target, &range);
     }
-}
-
-/* ---- Fingerprints: hashes of a box's items in C order, which do not depend on its strides ---- */
-
-enum { HASH_SAMPLE = 1, HASH_WHOLE = 2 };
-enum { LANES = 8, STRIPE_BYTES = 8 * LANES };
-
-typedef struct {
-    uint64_t lanes[LANES], size;
-    char pending[STRIPE_BYTES];
-} Hash;
-
-/* A change to either argument alone always changes the result. */
-static inline uint64_t mix(uint64_t state, uint64_t word) {
-    state = (state ^ word) * 0x9E3779B185EBCA87;
-    state = (state ^ state >> 32) * 0xC2B2AE3D27D4EB4F;
-    return state ^ state >> 29;
-}
-
-static inline void absorb(uint64_t *restrict lanes, const char *restrict stripe) {
-    for (int i = 0; i < LANES; i++) {
-        uint64_t word;
-        memcpy(&word, stripe + 8 * i, 8);
-        lanes[i] = mix(lanes[i], word);
-    }
-}
-
-static inline void feed(Hash *hash, const char *bytes, int64_t size) {
-    int64_t held = hash->size % STRIPE_BYTES;
-    hash->size += size;
-    if (held) {
-        int64_t taken = smaller(size, STRIPE_BYTES - held);
-        move((int64_t)(hash->pending + held), (int64_t)bytes, taken);
-        if (held + taken < STRIPE_BYTES) return;
-        absorb(hash->lanes, hash->pending);
-        bytes += taken, size -= taken;
-    }
-    for (; size >= STRIPE_BYTES; bytes += STRIPE_BYTES, size -= STRIPE_BYTES) absorb(hash->lanes, bytes);
-    memcpy(hash->pending, bytes, size);
-}
-
-/* Never returns 0, which stands for a hash that was not taken. */
-static uint32_t digest(Hash *hash) {
-    uint64_t result = hash->size, held = hash->size % STRIPE_BYTES;
-    memset(hash->pending + held, 0, STRIPE_BYTES - held);
-    absorb(hash->lanes, hash->pending);
-    for (int i = 0; i < LANES; i++) result = mix(result, hash->lanes[i]);
-    return (uint32_t)result ? (uint32_t)result : 1;
-}
-
-static int feed_box(Hash *hash, const Box *box, int depth, int64_t source, Clock *clock) {
-    if (depth > 0) {
-        Axis axis = box->axes[depth - 1];
-        for (int64_t i = 0; i < axis.count; i++, source += axis.source_stride)
-            if (!feed_box(hash, box, depth - 1, source, clock)) return 0;
-        return 1;
-    }
-    for (int64_t done = 0, size; done < box->run; done += size) {
-        size = smaller(box->run - done, BYTES_PER_CLOCK_CHECK);
-        feed(hash, (const char *)(source + done), size);
-        if ((clock->bytes_until_check -= size) <= 0 && is_overdue(clock)) return 0;
-    }
-    return 1;
-}
-
-/* At least 256 items. It is 1,024 for boxes of 8 to 64 MiB, and one in every 64 KiB of a larger box. */
-int64_t sample_size(int64_t volume, int64_t itemsize) {
-    int64_t size = volume * itemsize;
-    return smaller(volume, larger(larger(256, smaller(size >> 13, 1024)), size >> 16));
-}
-
-/* The sample takes one item at random from each of `taken` equal stretches of the box. A fixed distance between
-   items would keep meeting the same column of a matrix. */
-static inline int64_t sampled_position(int64_t i, int64_t taken, int64_t volume, uint64_t seed) {
-    int64_t length = volume / taken, longer = volume % taken;
-    uint64_t chance = mix(mix(seed, 1), i);
-    return i * length + smaller(i, longer) + (int64_t)((unsigned __int128)chance * (length + (i < longer)) >> 64);
-}
-
-static void feed_sample(Hash *hash, const Box *box, int64_t itemsize, uint64_t seed, Clock *clock) {
-    int64_t in_run = box->run / itemsize, volume = in_run;
-    for (int d = 0; d < box->depth; d++) volume *= box->axes[d].count;
-    int64_t taken = sample_size(volume, itemsize);
-    for (int64_t first = 0; first < taken; first += ITEMS_PREFETCHED) {
-        const char *items[ITEMS_PREFETCHED];
-        int64_t count = smaller(taken - first, ITEMS_PREFETCHED);
-        for (int64_t i = 0; i < count; i++) {
-            int64_t position = sampled_position(first + i, taken, volume, seed);
-            items[i] = (const char *)box->source + position % in_run * itemsize;
-            position /= in_run;
-            for (int d = 0; d < box->depth; position /= box->axes[d++].count)
-                items[i] += position % box->axes[d].count * box->axes[d].source_stride;
-            __builtin_prefetch(items[i]);
-        }
-        for (int64_t i = 0; i < count; i++) feed(hash, items[i], itemsize);
-    }
-    clock->bytes_until_check -= taken * STRIPE_BYTES;
-}
-
-static __attribute__((noinline)) int fingerprint_all(const int64_t *table, int64_t rows, int dimensions,
-                                                     const int64_t *modes, uint64_t seed, double deadline,
-                                                     uint32_t *hashes) {
-    Clock clock = {deadline, BYTES_PER_CLOCK_CHECK};
-    Box box;
-    for (int64_t row = 0; row < rows; row++, table += 3 + 3 * dimensions, hashes += 2) {
-        read_box(table, dimensions, &box);
-        if (modes[row] & HASH_SAMPLE) {
-            Hash hash = {0};
-            feed_sample(&hash, &box, table[2], seed, &clock);
-            hashes[0] = digest(&hash);
-            if (clock.bytes_until_check <= 0 && is_overdue(&clock)) return 0;
-        }
-        if (modes[row] & HASH_WHOLE) {
-            Hash hash = {0};
-            if (!feed_box(&hash, &box, box.depth, box.source, &clock)) return 0;
-            hashes[1] = digest(&hash);
-        }
-    }
-    return 1;
-}
-
-/* Writes two hashes for each box, of its sample and of the whole. Returns as `copy_boxes` does. */
-int fingerprint_boxes(const int64_t *table, int64_t rows, int dimensions, const int64_t *modes, uint64_t seed,
-                      double deadline, uint32_t *hashes) {
-    RETURN_OR_FAULT(fingerprint_all(table, rows, dimensions, modes, seed, deadline, hashes));
 }
 
 /* ---- The hash of a box, as a sum over its bytes. hashing.py defines it. A box's "target" is its position. ---- */

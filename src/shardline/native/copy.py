@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Iterator
-from ctypes import c_double, c_int, c_int64, c_uint64, c_void_p
+from ctypes import c_double, c_int, c_int64, c_void_p
 from typing import Self
 
 import numpy as np
@@ -13,19 +13,16 @@ from shardline.native.library import kernels
 
 Ints = NDArray[np.int64]
 
-HASH_SAMPLE, HASH_WHOLE = 1, 2
-"""What `Copies.fingerprints` hashes of a box."""
 _TABLE = (c_void_p, c_int64, c_int)
 kernels.copy_boxes.argtypes = [*_TABLE, c_double]
 kernels.copy_range.argtypes, kernels.copy_range.restype = [*_TABLE, *[c_int64] * 3], None
-kernels.fingerprint_boxes.argtypes = [*_TABLE, c_void_p, c_uint64, c_double, c_void_p]
 kernels.hash_boxes.argtypes = [*_TABLE, c_double, c_void_p]
 kernels.copy_lent.argtypes = [c_void_p, c_int, c_void_p, c_void_p, c_int64, c_int, c_void_p, c_void_p]
 
 
 @contextlib.contextmanager
 def catching_faults() -> Iterator[None]:
-    """Within this, `Copies.run` and `Copies.fingerprints` raise BufferError for memory that is no longer mapped."""
+    """Within this, `Copies.run` and `Copies.hashes` raise BufferError for memory that is no longer mapped."""
     kernels.catch_faults(1)
     try:
         yield
@@ -46,7 +43,7 @@ class Copies:
     ) -> Self:
         return cls(np.column_stack([source, target, itemsize, counts, source_strides, target_strides]))
 
-    def __getitem__(self, rows: slice | NDArray[np.bool_]) -> Self:
+    def __getitem__(self, rows: slice | NDArray[np.bool_] | Ints) -> Self:
         return type(self)(self._table[rows])
 
     def moved(self, sources_by: Ints, targets_by: int) -> Self:
@@ -103,15 +100,6 @@ class Copies:
         """
         found = np.zeros(len(self._table), np.uint64)
         return found if _is_done(kernels.hash_boxes(*self._arguments, deadline, found.ctypes.data)) else None
-
-    def fingerprints(self, modes: Ints, seed: int, deadline: float) -> NDArray[np.uint64] | None:
-        """Return a fingerprint of each source box, or None once `time.monotonic()` passes the deadline.
-
-        A fingerprint is two 32-bit hashes, of the box's sample and of the whole. One that `modes` leaves out is 0.
-        """
-        modes, found = np.ascontiguousarray(modes, np.int64), np.zeros(len(self._table), np.uint64)
-        result = kernels.fingerprint_boxes(*self._arguments, modes.ctypes.data, seed, deadline, found.ctypes.data)
-        return found if _is_done(result) else None
 
 
 def _is_done(result: int) -> bool:

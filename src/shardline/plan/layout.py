@@ -121,12 +121,6 @@ def corners_of_parts(boxes: Holdings, rows: Ints, numbers: Ints) -> tuple[Ints, 
     return lo, hi
 
 
-def cut_rows(boxes: Holdings) -> Ints:
-    """The rows of the boxes that are written in several parts."""
-    rows = np.flatnonzero(boxes.replicas > 1)
-    return rows[cuts(boxes[rows])[1] > 1] if len(rows) else rows
-
-
 def cuts(boxes: Holdings) -> tuple[Ints, Ints]:
     """Return the axis along which each box is cut among its replicas, and into how many parts."""
     extents = boxes.hi - boxes.lo

@@ -96,7 +96,7 @@ def plan_save(hosts: Iterable[Layout], joins: bool = False) -> SavePlan:
     hashes &= (layout.boxes.replicas == 1)[rows.box]
     addresses, assignments = _assign_addresses(sizes, hashes, layout.boxes.tensor, planned)
     chunks = replace(chunks, address=addresses[uploaders])
-    copy_check = CopyCheck(layout, planned, originals, sizes > 0)
+    copy_check = CopyCheck(layout, planned, originals)
     return SavePlan(
         layout.tensors, chunks if chunks.itemsize.all() else chunks[chunks.itemsize > 0], assignments, copy_check
     )

@@ -2,7 +2,6 @@
 
 import math
 import secrets
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -16,13 +15,13 @@ from torch_ranks import Remote, has_torch, on_ranks
 
 import shardline.torch
 from shardline import Checkpointer, InvalidInputError, Outcome, Shard
-from shardline.limits import MIB
-from shardline.plan.fingerprints import SMALL_BYTES, differ
+from shardline.agent.save.host_layout import HostLayout
+from shardline.limits import KIB, MIB
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.save.staging import Stager
 
-MANY_BYTES = 16 * MIB
+SMALL_BYTES, MANY_BYTES = 64 * KIB, 16 * MIB
 LARGE = (MANY_BYTES // 4096 + 1024, 1024)
 """Of int32. Each replica writes a part of it."""
 COPY_THREAD = CopyThread()
@@ -47,22 +46,23 @@ def outcome_of_saving(cluster: Cluster, states: list[State], **options: Any) -> 
         return job.save(1, states.__getitem__)
 
 
-def assert_fails_for(outcome: Outcome, name: str, ranks: str = "ranks 0, 1") -> None:
+def assert_fails_for(outcome: Outcome, name: str, ranks: str = "ranks 0, 1", has_majority: bool = False) -> None:
     assert outcome.status == "failed"
     assert f"{name!r} differs between {ranks}, which" in outcome.reason
-    assert "`may_differ`" in outcome.reason
+    assert ("outvote" if has_majority else "`may_differ`") in outcome.reason
     assert "PerRank" in outcome.reason
 
 
-def workers_see_a_difference(first: State, second: State) -> Callable[[int], bool]:
-    """Return a function of the step. It needs no store."""
-    stagers = [Stager(rank, 2, COPY_THREAD) for rank in range(2)]
-
-    def at(step: int) -> bool:
-        made = [stager.plan(state, step).make(math.inf) for stager, state in zip(stagers, (first, second), strict=True)]
-        return bool(differ(*(np.frombuffer(each or b"", np.uint64, len(first)) for each in made)).any())
-
-    return at
+def fingerprints_differ(*states: State) -> bool:
+    """This needs no store."""
+    taken = set()
+    for rank, state in enumerate(states):
+        copy = Stager(rank, len(states), COPY_THREAD).plan(state, 1)
+        host = HostLayout([rank], [copy.layout])
+        found = host.samples([copy.make(math.inf) or b""])
+        host.add_fingerprints(found, [copy.arena], np.arange(len(host)))
+        taken.add(found.tobytes())
+    return len(taken) > 1
 
 
 @pytest.mark.parametrize("shape", [(4,), (100, 100), LARGE])
@@ -71,7 +71,8 @@ def test_one_item_of_an_undeclared_copy_fails_the_save(healthy: Cluster, shape: 
     same = tensor_of(1, shape)
     copies = [same, same, changed(same, (1,) * len(shape))]
     states: list[State] = [{"a": same, "w": copy, "z": split(same, rank, 3)} for rank, copy in enumerate(copies)]
-    assert_fails_for(outcome_of_saving(healthy, states, hosts=hosts), "w", "ranks 0, 2")
+    assert_fails_for(outcome := outcome_of_saving(healthy, states, hosts=hosts), "w", "ranks 0, 2", has_majority=True)
+    assert f"outvote rank 2 on host '{healthy.host(f'host-{hosts - 1}')}'" in outcome.reason
 
 
 @pytest.mark.parametrize("shape", [(), (4,), (100, 100), (4096, 512)])
@@ -94,23 +95,23 @@ def test_small_replicas_are_compared_in_full_however_many_there_are() -> None:
     same = tensor_of(1, (SMALL_BYTES // 4,))
     names = [f"w{number:04}" for number in range(2 * MANY_BYTES // SMALL_BYTES)]
     first, second = ({name: replica(same, rank) for name in names} for rank in range(2))
-    assert not workers_see_a_difference(first, second)(1)
-    assert workers_see_a_difference(first, second | {names[-1]: replica(changed(same, 777), 1)})(1)
+    assert not fingerprints_differ(first, second)
+    assert fingerprints_differ(first, second | {names[-1]: replica(changed(same, 777), 1)})
 
 
 def test_every_byte_of_a_small_replica_counts() -> None:
     same = np.zeros((7, 29), np.uint8)
     for place in np.ndindex(same.shape):
         other = np.asfortranarray(changed(same, place))
-        assert workers_see_a_difference({"w": replica(same, 0)}, {"w": replica(other, 1)})(1)
+        assert fingerprints_differ({"w": replica(same, 0)}, {"w": replica(other, 1)})
 
 
 @pytest.mark.parametrize("where", [4000, (5, 7), (-5, 7)], ids=["row", "first item", "last item"])
 @pytest.mark.parametrize("home", [np.asarray, on_device], ids=["host", "device"])
-def test_a_difference_that_no_sample_finds_fails_the_save(healthy: Cluster, where: Any, home: Any) -> None:
+def test_a_difference_in_one_place_of_a_large_replica_fails_the_save(healthy: Cluster, where: Any, home: Any) -> None:
     same = tensor_of(1, LARGE)
     states: list[State] = [{"w": replica(home(same), 0)}, {"w": replica(home(changed(same, where)), 1)}]
-    assert all(map(workers_see_a_difference(*states), range(3)))
+    assert fingerprints_differ(*states)
     with healthy.launch(secrets.token_hex(8), 2) as job:
         assert_fails_for(job.save(1, states.__getitem__), "w")
 

@@ -9,6 +9,7 @@ from shardline.agent.save.host_layout import HostLayout
 from shardline.coordinator.launch import planner
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import CachedPlan
+from shardline.plan.fingerprints import NOT_TAKEN
 from shardline.protocol.coordinator_api import Watched
 from shardline.protocol.restore_api import GetManifestHeader
 from simulation.cases.test_from_memory import HELD, restored
@@ -66,7 +67,7 @@ def test_tallies_that_do_not_cancel_cost_no_step_whose_copies_agree(monkeypatch,
     """One host leaves out the hashes that the others have taken."""
 
     def without_hashes(host, found):
-        found[: len(host)] = 0
+        found[: len(host)] = NOT_TAKEN
         return found
 
     async def script(cluster, history):

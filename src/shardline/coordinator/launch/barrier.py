@@ -112,6 +112,9 @@ class SaveBarrier:
         self._is_known_sound = False
         """Whether each part was found to have an able holder, and no part or failure is new since. All readers ask."""
 
+    def host_of(self, rank: int) -> str | None:
+        return self._membership.hosts.get(rank)
+
     def add(self, save: HostSave, agent: int, now: float) -> None:
         self.deadline = now + save.seconds_left if save.renews else min(self.deadline, now + save.seconds_left)
         if save.host_trace:

@@ -33,7 +33,7 @@ async def commit(
     assert save.plan and save.upload
     plan, stored_as = save.plan, SaveId(run, save.upload.serial)
     _require_assigned(plan, reports)
-    warnings = await compare_copies(plan, [each.found for each in reports], save.barrier.has_latecomers)
+    warnings = await compare_copies(plan, [each.found for each in reports], save.barrier)
     figures, nans = await maybe_in_thread(KIB * (plan.tensor_count + len(reports)), join_figures, plan, reports)
     await branches.release_ended(context.records, run)
 
@@ -66,7 +66,7 @@ async def commit(
 
 
 async def compare_copies(
-    plan: CachedPlan, found: Sequence[Fingerprints | Tally], has_latecomers: bool
+    plan: CachedPlan, found: Sequence[Fingerprints | Tally], barrier: SaveBarrier
 ) -> tuple[str, ...]:
     """Raise unless the ranks' copies agree, and return the warnings.
 
@@ -77,8 +77,9 @@ async def compare_copies(
             raise InternalError("The leader was about to pass over tallies that do not cancel.")
         return ()
     samples, deviations = zip(*fingerprints, strict=True)
-    warnings = tuple(await maybe_in_thread(sum(map(len, samples)), plan.copy_check.compare, samples, deviations))
-    if warnings and has_latecomers:
+    size = sum(map(len, samples))
+    warnings = tuple(await maybe_in_thread(size, plan.copy_check.compare, samples, deviations, barrier.host_of))
+    if warnings and barrier.has_latecomers:
         # A rank that missed the previous attempt may be making it only now, and so have staged older state.
         raise NotSavedError(f"Some ranks missed an earlier try at this step, and now {warnings[0]}")
     return warnings

@@ -1,9 +1,8 @@
 """Keeps the padding within items out of the comparison of copies. `np.empty` leaves any bytes there.
 
-The padding is still saved. A worker only hashes such an array itself, as its agent would if the padding were zero.
+The padding is still saved. A worker only takes its hash off the fingerprint, which is then as if it were zero.
 """
 
-import ctypes
 import math
 from functools import cache
 from types import SimpleNamespace
@@ -13,8 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.limits import MIB
-from shardline.native.copy import HASH_WHOLE, Copies
-from shardline.plan.fingerprints import hashed_by_agent
+from shardline.native.hashing import hash_of
 from shardline.worker.state import Array, Box
 
 _BYTES_MAX = 64 * MIB
@@ -36,46 +34,21 @@ def padded_dtypes(boxes: list[Box], arrays: list[Any], first: int) -> dict[int, 
     }
 
 
-def fingerprint(address: int, size: int, dtype: np.dtype[Any], step: int) -> np.uint64:
-    """Hash these staged bytes. Return 0 if their padding is all zero, which leaves them to the agent."""
-    staged = np.ctypeslib.as_array((ctypes.c_uint8 * size).from_address(address)).reshape(-1, dtype.itemsize)
-    edges = np.flatnonzero(np.diff(used := _used_bytes(dtype), prepend=True, append=True)).reshape(-1, 2)
-    if not any(staged[:, start:stop].any() for start, stop in edges):
-        return np.uint64(0)
-    return _hash(staged * used, hashed_by_agent(np.array([size]))[0], step)
-
-
-class PaddedReplica(NamedTuple):
-    """A declared replica, of which the worker hashes the whole and some parts where the program has them."""
+class PaddedBox(NamedTuple):
+    """A box whose items have padding, where the program has it."""
 
     row: int
     address: int
     shape: tuple[int, ...]
     strides: tuple[int, ...]
     dtype: np.dtype[Any]
-    hashed: list[tuple[int, tuple[slice, ...], int]]
-    """For each of those, its place among the fingerprints, its items and its mode."""
-    staged: tuple[slice, ...]
 
-    def hash_again(self, found: NDArray[np.uint64], step: int) -> tuple[np.uint64, np.uint64]:
-        """Put fingerprints without the padding in `found`. Return those of the staged part, with it and without."""
+    def hash_of_padding(self) -> int:
         layout = {"data": (self.address, True), "shape": (*self.shape, self.dtype.itemsize), "typestr": "|u1"}
         memory: Any = SimpleNamespace(__array_interface__=layout | {"strides": (*self.strides, 1), "version": 3})
-        items = np.array(memory, order="C")
-        as_staged = _hash(items[self.staged], HASH_WHOLE, step)
-        items *= _used_bytes(self.dtype)
-        for place, part, mode in self.hashed:
-            found[place] = _hash(items[part], mode, step)
-        return as_staged, _hash(items[self.staged], HASH_WHOLE, step)
-
-
-def _hash(items: NDArray[np.uint8], mode: int, step: int) -> np.uint64:
-    """The last axis is along each item's bytes."""
-    items = np.ascontiguousarray(items).reshape(-1, items.shape[-1])
-    pointer, count, itemsize, modes = (np.array([each], np.int64) for each in (items.ctypes.data, *items.shape, mode))
-    found = Copies.of(pointer, pointer, itemsize, count, itemsize, itemsize).fingerprints(modes, step, math.inf)
-    assert found is not None
-    return np.uint64(found[0])
+        items, used = np.asarray(memory), _used_bytes(self.dtype)
+        edges = np.flatnonzero(np.diff(used, prepend=True, append=True)).reshape(-1, 2)
+        return hash_of(items * ~used) if any(items[..., start:stop].any() for start, stop in edges) else 0
 
 
 @cache
