@@ -16,6 +16,7 @@ from shardline import errors
 from shardline.errors import ShardlineError
 
 _VERBS = (
+    "run",
     "up",
     "status",
     "ls",
@@ -53,7 +54,8 @@ _EXITS = (
 
 def main() -> None:
     # NumPy would start a thread for each core in every server, for linear algebra that none of them does.
-    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if sys.argv[1:2] != ["run"]:  # which would pass it on to a trainer
+        os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
     exits = (
         f"Exit codes: 0 done, 1 failed, {', '.join(f'{code} {meaning}' for _, code, meaning in _EXITS)}, 9 no saves."
@@ -62,7 +64,11 @@ def main() -> None:
     # A host starts its agent while a job waits, so load only the verb that is asked for.
     for verb in [verb for verb in _VERBS if verb in sys.argv[1:2]] or _VERBS:
         name = verb.replace("-", "_") + "_" * keyword.iskeyword(verb)
-        app.command(verb, epilog=exits)(_refusing_urls(getattr(importlib.import_module(f"shardline.cli.{name}"), name)))
+        function = _refusing_urls(getattr(importlib.import_module(f"shardline.cli.{name}"), name))
+        if verb == "run":  # the options and the exit codes are its command's
+            app.command(verb, context_settings={"allow_interspersed_args": False})(function)
+        else:
+            app.command(verb, epilog=exits)(function)
     try:
         app(prog_name="shardline")
     except (ShardlineError, OSError) as error:

@@ -1,0 +1,88 @@
+"""`shardline run`"""
+
+import contextlib
+import os
+import resource
+import signal
+import sys
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Annotated, NoReturn
+
+import typer
+
+from shardline import linux
+from shardline.runtime.supervisor import SUPERVISOR_VARIABLE, name_process
+
+_TAKEN = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
+"""The others stop this process beside its command, as a shell expects."""
+_OF_THE_TERMINAL = signal.SIGINT, signal.SIGQUIT, signal.SIGWINCH
+"""A terminal sends these to the command as well."""
+_SENT_BY_THE_KERNEL = 0x80
+_AGENT = [b"-m", b"shardline", b"agent"]
+
+
+def run(command: Annotated[list[str], typer.Argument(help="A launcher such as torchrun, or a worker.")]) -> None:
+    """Run a job on this host, and outlive it until the host's newest snapshot is committed.
+
+    A scheduler kills the agent that the job has started as soon as the job exits. This keeps it for up to
+    `save_deadline`, however the job has ended. It passes signals on, and exits as the command did.
+    """
+    linux.become_subreaper()
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if it is ignored, the kernel keeps no exit status
+    child = _start(command, signal.pthread_sigmask(signal.SIG_BLOCK, _TAKEN))
+    while child not in (ended := _reap()):
+        heard = signal.sigwaitinfo(_TAKEN)
+        has_it_too = heard.si_signo in _OF_THE_TERMINAL and heard.si_code == _SENT_BY_THE_KERNEL
+        if heard.si_signo != signal.SIGCHLD and not has_it_too:
+            os.kill(child, heard.si_signo)
+    _stop_agents()
+    _exit_like(ended[child])
+
+
+def _start(command: list[str], blocked: Iterable[int]) -> int:
+    environment = os.environ | {SUPERVISOR_VARIABLE: name_process(os.getpid())}
+    ignored_by_python = signal.SIGPIPE, signal.SIGXFSZ
+    try:
+        return os.posix_spawnp(command[0], command, environment, setsigmask=blocked, setsigdef=ignored_by_python)
+    except (OSError, ValueError) as error:
+        print(f"shardline: {command[0]!r} cannot be run: {getattr(error, 'strerror', error)}.", file=sys.stderr)
+        sys.exit(127 if isinstance(error, FileNotFoundError) else 126)
+
+
+def _reap() -> dict[int, int]:
+    """Return the status of each child that has ended."""
+    ended = {}
+    with contextlib.suppress(ChildProcessError):
+        while (found := os.waitpid(-1, os.WNOHANG))[0]:
+            ended[found[0]] = found[1]
+    return ended
+
+
+def _stop_agents() -> None:
+    """Each exits once nothing would be lost. Ctrl-C leaves them to it."""
+    agents = set(filter(_is_own_agent, (int(each.name) for each in Path("/proc").glob("[0-9]*"))))
+    for agent in agents:
+        os.kill(agent, signal.SIGTERM)
+        os.kill(agent, signal.SIGCONT)
+    while agents and signal.sigwaitinfo(_TAKEN).si_signo != signal.SIGINT:
+        agents -= _reap().keys()
+
+
+def _is_own_agent(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        parent = int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1])
+        return parent == os.getpid() and Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[1:4] == _AGENT
+    return False
+
+
+def _exit_like(status: int) -> NoReturn:
+    if os.WIFEXITED(status):
+        os._exit(os.WEXITSTATUS(status))
+    number = os.WTERMSIG(status)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # or this process's core would replace the command's
+    with contextlib.suppress(OSError):  # SIGKILL has no handler
+        signal.signal(number, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [number])
+    os.kill(os.getpid(), number)
+    os._exit(128 + number)  # The first process of a PID namespace cannot kill itself.

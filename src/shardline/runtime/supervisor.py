@@ -1,0 +1,15 @@
+"""How an agent knows that `shardline run` will wait for it. That adopts the orphans of its command, as agents are."""
+
+import os
+import socket
+
+SUPERVISOR_VARIABLE = "SHARDLINE_SUPERVISOR"
+
+
+def name_process(pid: int) -> str:
+    """A launcher may pass its environment on to other hosts, where the number means another process."""
+    return f"{socket.gethostname()}:{pid}"
+
+
+def is_supervised() -> bool:
+    return os.environ.get(SUPERVISOR_VARIABLE) == name_process(os.getppid())

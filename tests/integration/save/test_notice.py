@@ -1,0 +1,214 @@
+"""SIGTERM to a worker, and `shardline run`. A scheduler would kill the agent as soon as the process has exited."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+from commands import serving
+from harness import PATIENCE, eventually
+from history.isolation import is_possible
+from hosted import Hosted
+from proxy import PUT, before_nodes, holding
+
+from shardline.limits import NOTICE_SECONDS
+
+SUPPORT = Path(__file__).parents[2] / "support"
+RUN = [sys.executable, "-m", "shardline", "run", "--"]
+AS_FIRST_PROCESS = ["unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
+KILLED = -signal.SIGTERM
+A_WHILE = 1.0
+"""A process that nothing holds is gone sooner."""
+AT_ONCE = NOTICE_SECONDS - 5
+"""One that is gone by then has not been held, since its commit is held up."""
+
+
+@contextlib.contextmanager
+def job(store, hosts="a", how="waits", before=(), **env):
+    """Yield a worker for each letter, once they have held step 3."""
+    with contextlib.ExitStack() as stack:
+        workers = []
+        for rank, host in enumerate(hosts):
+            words = [
+                sys.executable,
+                SUPPORT / "noticed_worker.py",
+                store.store,
+                rank,
+                len(hosts),
+                store.host(host),
+                how,
+            ]
+            pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+            workers.append(subprocess.Popen([*before, *map(str, words)], env=os.environ | env, **pipes))
+            stack.enter_context(workers[-1])
+            stack.callback(workers[-1].kill)
+        for worker in workers:
+            assert worker.stdout.readline() == "ready\n", worker.stderr.read()
+        yield workers
+
+
+def tell_to_exit(worker, code):
+    print(code, file=worker.stdin, flush=True)
+
+
+def assert_alive_for_a_while(*workers):
+    time.sleep(A_WHILE)
+    assert [each.poll() for each in workers] == [None] * len(workers)
+
+
+def only_child(process):
+    return int(subprocess.check_output(["pgrep", "-o", "-P", str(process.pid)]))
+
+
+@pytest.fixture
+def uploads_held(cluster):
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(holding(before_nodes(cluster), PUT))
+        yield stack
+
+
+@pytest.mark.parametrize("how", ["waits", "has the GIL", "handler for a while", "signals a thread"])
+def test_a_worker_dies_of_sigterm_once_its_snapshot_is_committed(cluster, uploads_held, how):
+    with job(cluster, how=how) as (worker,):
+        if how != "signals a thread":
+            worker.terminate()
+        assert_alive_for_a_while(worker)
+        if how != "has the GIL":
+            tell_to_exit(worker, 0)  # The program has stopped, so it never reads this.
+        worker.terminate()  # Slurm and torchrun may both send it.
+        assert_alive_for_a_while(worker)
+        uploads_held.close()
+        assert worker.wait(PATIENCE) == KILLED
+        cluster.stop_agents()
+    cluster.assert_restores("run", 3)
+
+
+def test_a_worker_whose_commit_takes_too_long_dies_and_says_so(cluster, uploads_held):
+    with job(cluster) as (worker,):
+        began = time.monotonic()
+        worker.terminate()
+        assert worker.wait(PATIENCE) == KILLED
+        assert time.monotonic() - began > NOTICE_SECONDS - 1
+        assert "shardline run" in worker.stderr.read()
+
+
+def test_a_forked_child_dies_at_once_and_its_parent_goes_on(cluster, uploads_held):
+    began = time.monotonic()
+    with job(cluster, how="forks"):
+        assert time.monotonic() - began < NOTICE_SECONDS
+
+
+@pytest.mark.parametrize("how", ["handler before", "handler after", "ignores"])
+def test_what_the_program_does_with_the_signal_is_left_alone(cluster, uploads_held, how):
+    with job(cluster, how=how) as (worker,):
+        worker.terminate()
+        if how == "ignores":
+            tell_to_exit(worker, 7)
+        assert worker.wait(AT_ONCE) == 7
+
+
+def test_a_worker_of_a_service_agent_dies_at_once(cluster, uploads_held):
+    with serving(cluster, "agent", "--stay", "--host", "a"), job(cluster, SHARDLINE_REQUIRE_SERVICE="1") as (worker,):
+        worker.terminate()
+        assert worker.wait(AT_ONCE) == KILLED
+
+
+@pytest.mark.parametrize("restarts", ["0", "3"])
+@pytest.mark.parametrize("hosts", ["aa", "ab"])
+def test_after_a_crash_a_worker_is_held_unless_torchrun_restarts_it(cluster, uploads_held, hosts, restarts):
+    with job(cluster, hosts, TORCHELASTIC_MAX_RESTARTS=restarts) as (crashing, other):
+        crashing.kill()
+        crashing.wait()
+        eventually(lambda: cluster.status().saves)
+        other.terminate()
+        if restarts == "0":
+            assert_alive_for_a_while(other)
+            uploads_held.close()
+        assert other.wait(AT_ONCE) == KILLED
+
+
+def test_a_crash_that_follows_the_notice_lets_no_worker_go(cluster, uploads_held):
+    with job(cluster, "abb", TORCHELASTIC_MAX_RESTARTS="3") as (early, crashing, late):
+        early.terminate()
+        eventually(lambda: cluster.status().saves)
+        crashing.kill()
+        assert_alive_for_a_while(early)
+        late.terminate()
+        assert_alive_for_a_while(early, late)
+        uploads_held.close()
+        assert [early.wait(PATIENCE), late.wait(PATIENCE)] == [KILLED] * 2
+
+
+@pytest.mark.parametrize("signalled", ["all", "the first host", "the second host", "all and the agents"])
+def test_a_restart_on_other_hosts_finds_the_newest_step_and_waits_for_nobody(place, tmp_path, signalled):
+    with Hosted(place, tmp_path / "logs") as store, job(store, "aabb") as workers:
+        chosen = {"the first host": workers[:2], "the second host": workers[2:]}.get(signalled, workers)
+        for agent in [store.agent(host) for host in "ab" if "agents" in signalled]:
+            os.kill(agent, signal.SIGTERM)
+        for worker in chosen:
+            worker.terminate()
+        assert [each.wait(PATIENCE) for each in chosen] == [KILLED] * len(chosen)
+        assert not any("shardline run" in each.stderr.read() for each in chosen)
+        for worker in workers:
+            worker.kill()
+        store.stop_agents()
+        assert store.steps("run") == [3]
+        assert not any(each.may_have_a_snapshot for each in store.entry("run").run.launches)
+        store.assert_restores("run", 3)
+
+
+@pytest.mark.parametrize(("how", "status"), [("crashes", 3), ("waits", KILLED), ("handler after", 7)])
+def test_run_outlives_its_command_until_the_commit(cluster, uploads_held, how, status):
+    with job(cluster, how=how, before=RUN) as (run,):
+        worker = only_child(run)
+        tell_to_exit(run, 3) if how == "crashes" else run.terminate()
+        eventually(lambda: not Path(f"/proc/{worker}").exists(), AT_ONCE)
+        run.terminate()
+        assert_alive_for_a_while(run)
+        uploads_held.close()
+        assert run.wait(PATIENCE) == status
+        assert cluster.steps("run") == [3]
+
+
+def test_run_waits_no_longer_than_the_save_deadline(cluster, uploads_held):
+    with job(cluster, before=RUN, OPTIONS='{"save_deadline": 8}') as (run,):
+        tell_to_exit(run, 3)
+        assert run.wait(PATIENCE / 2) == 3
+        assert cluster.steps("run") == []
+
+
+@pytest.mark.parametrize("before", [[], RUN])
+def test_the_first_process_of_a_pod_exits_with_143_after_the_commit(hosted_folder, before):
+    if not is_possible():
+        pytest.skip("It needs namespaces.")
+    with job(hosted_folder, before=[*AS_FIRST_PROCESS, *before]) as (pod,):
+        os.kill(only_child(pod), signal.SIGTERM)
+        assert pod.wait(PATIENCE) == 128 + signal.SIGTERM
+    assert hosted_folder.steps("run") == [3]
+
+
+def test_run_gives_its_command_what_it_would_have_had():
+    script = "env | grep -v '^SHARDLINE_SUPERVISOR=\\|^_=' | sort; grep 'Sig[BI]' /proc/self/status; cat; echo $0 $1"
+    command, env = ["sh", "-c", script, "--help", "s3://bucket"], {"PATH": os.environ["PATH"], "LC_ALL": "C.UTF-8"}
+    plain, *others = (
+        subprocess.run([*before, *command], input=b"line", env=env, capture_output=True, check=True).stdout
+        for before in ([], RUN, RUN[:-1])
+    )
+    assert others == [plain, plain]
+
+
+@pytest.mark.parametrize("name", ["USR1", "HUP", "ALRM", "KILL"])
+def test_run_passes_a_signal_on_and_dies_of_it_too(name):
+    sender = "$$" if name == "KILL" else "$PPID"
+    done = subprocess.run([*RUN, "sh", "-c", f"kill -{name} {sender}; exec sleep 1000"], timeout=PATIENCE)
+    assert done.returncode == -signal.Signals[f"SIG{name}"]
+
+
+@pytest.mark.parametrize(("command", "status"), [("no-such-program", 127), ("/", 126), ("", 126)])
+def test_run_names_a_command_that_cannot_be_run(command, status):
+    done = subprocess.run([*RUN, command], capture_output=True, text=True, timeout=PATIENCE)
+    assert (done.returncode, f"{command!r} cannot be run" in done.stderr) == (status, True)
