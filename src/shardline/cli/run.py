@@ -4,8 +4,10 @@ import contextlib
 import os
 import resource
 import signal
+import subprocess
 import sys
 from collections.abc import Iterable
+from functools import partial
 from pathlib import Path
 from typing import Annotated, NoReturn
 
@@ -31,22 +33,22 @@ def run(command: Annotated[list[str], typer.Argument(help="A launcher such as to
     linux.become_subreaper()
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if it is ignored, the kernel keeps no exit status
     child = _start(command, signal.pthread_sigmask(signal.SIG_BLOCK, _TAKEN))
-    while child not in (ended := _reap()):
+    while child.pid not in (ended := _reap()):
         heard = signal.sigwaitinfo(_TAKEN)
         has_it_too = heard.si_signo in _OF_THE_TERMINAL and heard.si_code == _SENT_BY_THE_KERNEL
         if heard.si_signo != signal.SIGCHLD and not has_it_too:
-            os.kill(child, heard.si_signo)
+            os.kill(child.pid, heard.si_signo)
     _stop_agents()
-    _exit_like(ended[child])
+    _exit_like(ended[child.pid])
 
 
-def _start(command: list[str], blocked: Iterable[int]) -> int:
+def _start(command: list[str], blocked: Iterable[int]) -> subprocess.Popen[bytes]:
     environment = os.environ | {SUPERVISOR_VARIABLE: name_process(os.getpid())}
-    ignored_by_python = signal.SIGPIPE, signal.SIGXFSZ
+    unblock = partial(signal.pthread_sigmask, signal.SIG_SETMASK, blocked)
     try:
-        return os.posix_spawnp(command[0], command, environment, setsigmask=blocked, setsigdef=ignored_by_python)
-    except (OSError, ValueError) as error:
-        print(f"shardline: {command[0]!r} cannot be run: {getattr(error, 'strerror', error)}.", file=sys.stderr)
+        return subprocess.Popen(command, env=environment, close_fds=False, preexec_fn=unblock)
+    except OSError as error:
+        print(f"shardline: {command[0]!r} cannot be run: {error.strerror}.", file=sys.stderr)
         sys.exit(127 if isinstance(error, FileNotFoundError) else 126)
 
 

@@ -30,6 +30,7 @@ class Tiny(NamedTuple):
 RANKS = "--gib 0.004 --writers 1x1 --readers 1x2 --restores 1"
 JOB = "--gib 0.016 --writers 4"
 RUNS = {
+    "failures.notice": Tiny("--rows all --stores folder --megabytes 1", '"redone": ', has_own_network=True),
     "full_count": Tiny("--model dense --writers 8 --size 4MiB --restores 2", r"On 12: out of storage[^|]*\| \d"),
     "peers": Tiny(f"{RANKS} --saves 2 --no-seaweedfs", "Seconds lost a day", "peers"),
     "ratios": Tiny("hsdp tiny --scale 0.001 --ranks 4 --tries 1", "tiny: A job that loads"),
