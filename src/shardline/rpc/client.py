@@ -143,8 +143,7 @@ class Client:
         except ShardlineError:  # some of ours are OSErrors too
             raise
         except OSError as error:
-            if isinstance(error, ConnectionError):  # after a reboot each idle connection would fail one more call
-                self.hang_up(address)
+            self.hang_up(address)  # after a reboot or a cut, each idle connection would fail one more call
             raise UnavailableError(
                 f"{split_named(address)[1]}: {error.strerror or str(error) or 'no answer'}"
             ) from error
