@@ -1,20 +1,23 @@
-"""A worker copies blocks straight from an arena, and no byte of one that is not as it was sealed."""
+"""A worker copies blocks straight from an arena or a segment, and no byte of one that is not as it was sealed."""
 
 import os
 import random
+import threading
 from itertools import pairwise
 
 import numpy as np
 import pytest
 
-from shardline.format.segments import Segment, checksum_blocks, spans_of
+from shardline.format.segments import Segment, checksum_blocks, encode, spans_of
 from shardline.limits import BLOCK_BYTES
+from shardline.native import direct_io
 from shardline.native.copy import Copies
 from shardline.native.pages import HUGE_PAGE_BYTES
 from shardline.plan.restore.pieces import PieceFinder, Pieces
 from shardline.protocol.agent_api import Loan
-from shardline.rpc.host_channel import Arena
-from shardline.worker.restore.loans import copy_lent
+from shardline.rpc.host_channel import Arena, SharedMemory
+from shardline.worker.restore import loans
+from shardline.worker.restore.loans import Borrower
 
 SEGMENT, ADDRESS = Segment(1, 5 * BLOCK_BYTES + 7, 1, 0, seal=7, address=BLOCK_BYTES), 1 << 30
 
@@ -35,7 +38,7 @@ def borrow(loan, arena, start=0, stop=SEGMENT.size):
     out, one = np.zeros(SEGMENT.size, np.uint8), np.ones((1, 1), np.int64)
     pieces = Pieces(0 * one[0], 0 * one, (stop - start) * one, (ADDRESS + start) * one[0], one, one[0])
     copies = Copies(np.array([[ADDRESS + start, out.ctypes.data + start, stop - start]]))
-    return copy_lent(loan, arena.for_reading(), copies, PieceFinder(pieces)), out
+    return Borrower().copy(loan, arena.for_reading(), copies, PieceFinder(pieces)), out
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -74,3 +77,57 @@ def test_taking_huge_pages_changes_no_byte_in_any_mapping():
     first.view[2 * HUGE_PAGE_BYTES] = due[2 * HUGE_PAGE_BYTES] = 8
     assert bytes(first.view) == bytes(second.view) == due
     assert first.pointer % HUGE_PAGE_BYTES == second.pointer % HUGE_PAGE_BYTES == 0
+
+
+def lent_from_a_folder(folder, blocks, draw, seconds=60):
+    data, records = draw.randbytes(SEGMENT.size).replace(b"\0", b"\1"), bytearray(SEGMENT.fragment_size)
+    encode(SEGMENT, spans_of(data), [memoryview(records)])
+    (folder / "segment").write_bytes(records)
+    file = SharedMemory(direct_io.open_for_reading(folder / "segment"))
+    return np.frombuffer(data, np.uint8), Loan(SEGMENT, ADDRESS, tuple(blocks), seconds=seconds), file
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_a_worker_gets_just_its_bytes_of_a_lent_segment(seed, tmp_path, monkeypatch):
+    monkeypatch.setattr(loans, "_BLOCKS_MIN", 1 + seed % 3)
+    draw = random.Random(seed)
+    data, loan, file = lent_from_a_folder(tmp_path, sorted(draw.sample(SEGMENT.blocks, draw.randint(1, 6))), draw)
+    (start, stop), at = sorted(draw.sample(range(SEGMENT.size + 1), 2)), np.arange(SEGMENT.size)
+    is_intact, out = borrow(loan, file, start, stop)
+    assert is_intact
+    assert np.array_equal(out, data * ((start <= at) & (at < stop) & np.isin(at // BLOCK_BYTES, loan.blocks)))
+
+
+@pytest.mark.parametrize("harm", ["a byte", "a checksum", "swapped", "cut short"])
+def test_a_harmed_segment_is_declined_and_leaves_no_wrong_byte(harm, tmp_path):
+    data, loan, file = lent_from_a_folder(tmp_path, SEGMENT.blocks, random.Random(0))
+    records, stride = bytearray((tmp_path / "segment").read_bytes()), SEGMENT.record_offset(1)
+    if harm == "swapped":
+        records[: 2 * stride] = records[stride : 2 * stride] + records[:stride]
+    elif harm == "cut short":
+        del records[-20:]
+    else:
+        records[stride + (7 if harm == "a byte" else BLOCK_BYTES)] ^= 1
+    (tmp_path / "segment").write_bytes(records)
+    is_intact, out = borrow(loan, file)
+    assert not is_intact and ((out == data) | (out == 0)).all()
+
+
+def test_a_read_that_hangs_is_declined_and_writes_nothing_when_it_ends(tmp_path, monkeypatch):
+    def hang(*arguments):
+        may_end.wait(60)
+        return read(*arguments)
+
+    def note_end(*arguments):
+        try:
+            return from_segment(*arguments)
+        finally:
+            has_ended.set()
+
+    may_end, has_ended, read = threading.Event(), threading.Event(), direct_io.read_ranges_of
+    from_segment = Borrower._from_segment
+    monkeypatch.setattr(direct_io, "read_ranges_of", hang)
+    monkeypatch.setattr(Borrower, "_from_segment", note_end)
+    is_intact, out = borrow(*lent_from_a_folder(tmp_path, SEGMENT.blocks, random.Random(0), seconds=0.5)[1:])
+    may_end.set()
+    assert has_ended.wait(60) and not is_intact and not out.any()

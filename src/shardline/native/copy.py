@@ -87,6 +87,11 @@ class Copies:
         """Copy only the bytes whose sources lie in [start, stop), a range that is now at `memory`."""
         kernels.copy_range(*self._arguments, start, stop, memory)
 
+    def run_from_records(self, segment: bytes, blocks: Ints) -> bool:
+        """native/loans.c has the columns."""
+        table, _, dimensions = self._arguments
+        return bool(kernels.copy_records(c_void_p(table), dimensions, segment, blocks.tobytes(), c_int64(len(blocks))))
+
     def run_from_file(self, segment: bytes, blocks: Ints, descriptor: int, places: Ints) -> bool:
         """native/loans.c has the columns."""
         scratch, (table, _, dimensions) = np.empty(BLOCK_BYTES, np.uint8), self._arguments

@@ -46,19 +46,27 @@ def read_ranges(
 
     The buffer must be aligned, and as large as the file's pages.
     """
-    fd = os.open(path, os.O_RDONLY)
+    fd = open_for_reading(path)
     try:
-        _set_direct(fd, True)
-        parts, place = [], 0
-        for group in neighbours(ranges, _GAP_BYTES_MAX):
-            start, stop = group[0][0] // page * page, round_up(sum(group[-1]), page)
-            pages = buffer[place : place + stop - start]
-            pages = pages[: _read_pages(fd, pages, start)]
-            parts += [pages[offset - start :][:size] for offset, size in group]
-            place += stop - start
-        return parts
+        return read_ranges_of(fd, ranges, buffer, page)
     finally:
         os.close(fd)
+
+
+def open_for_reading(path: Path) -> int:
+    _set_direct(fd := os.open(path, os.O_RDONLY), True)
+    return fd
+
+
+def read_ranges_of(fd: int, ranges: Sequence[tuple[int, int]], buffer: memoryview, page: int) -> list[memoryview]:
+    parts, place = [], 0
+    for group in neighbours(ranges, _GAP_BYTES_MAX):
+        start, stop = group[0][0] // page * page, round_up(sum(group[-1]), page)
+        pages = buffer[place : place + stop - start]
+        pages = pages[: _read_pages(fd, pages, start)]
+        parts += [pages[offset - start :][:size] for offset, size in group]
+        place += stop - start
+    return parts
 
 
 def neighbours(ranges: Sequence[tuple[int, int]], gap_max: int) -> list[list[tuple[int, int]]]:

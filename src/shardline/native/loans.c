@@ -1,6 +1,7 @@
-/* Copies a worker's pieces out of an arena, by way of a block that stays in the cache. See worker/restore/loans.py. */
+/* Copies a worker's pieces out of lent blocks, each of which it checks while it is in the cache. See worker/restore/loans.py. */
 
 #include <stdint.h>
+#include <string.h>
 #include <unistd.h>
 
 void checksum_listed(const void *segment, const int64_t *numbers, int64_t first, int64_t stop, const uint8_t *blocks, uint64_t *checksums);
@@ -8,7 +9,7 @@ void copy_range(const int64_t *table, int64_t rows, int dimensions, int64_t star
 
 typedef struct {
     int64_t number, address, size;
-    int64_t position; /* among the bytes of all places */
+    int64_t position; /* among the bytes of all places, or else the pointer to its record */
     uint64_t checksum;
     int64_t first_row, stop_row; /* of the copies that may want some of it */
 } Block;
@@ -16,6 +17,16 @@ typedef struct {
 typedef struct {
     int64_t offset, size;
 } Place;
+
+static int copy_if_intact(const int64_t *table, int dimensions, const void *segment, const Block *block, const uint8_t *bytes,
+                          uint64_t checksum) {
+    uint64_t found;
+    checksum_listed(segment, &block->number, 0, 1, bytes, &found);
+    if (found != checksum) return 0;
+    copy_range(table + block->first_row * (3 + 3 * dimensions), block->stop_row - block->first_row, dimensions, block->address,
+               block->address + block->size, (int64_t)bytes);
+    return 1;
+}
 
 /* Returns 0 at the first block that is unreadable or damaged, of which it copies nothing. */
 int copy_lent(const int64_t *table, int dimensions, const void *segment, const Block *block, int64_t count, int arena,
@@ -28,11 +39,17 @@ int copy_lent(const int64_t *table, int dimensions, const void *segment, const B
             size = pread(arena, scratch + done, size < block->size - done ? size : block->size - done, place->offset + at - place_start);
             if (size <= 0) return 0;
         }
-        uint64_t found;
-        checksum_listed(segment, &block->number, 0, 1, scratch, &found);
-        if (found != block->checksum) return 0;
-        copy_range(table + block->first_row * (3 + 3 * dimensions), block->stop_row - block->first_row, dimensions, block->address,
-                   block->address + block->size, (int64_t)scratch);
+        if (!copy_if_intact(table, dimensions, segment, block, scratch, block->checksum)) return 0;
+    }
+    return 1;
+}
+
+/* The same for the records of a segment with one fragment, in which each block is followed by its writer's checksum. */
+int copy_records(const int64_t *table, int dimensions, const void *segment, const Block *block, int64_t count) {
+    for (uint64_t checksum; count--; block++) {
+        const uint8_t *record = (const uint8_t *)block->position;
+        memcpy(&checksum, record + block->size, sizeof checksum);
+        if (!copy_if_intact(table, dimensions, segment, block, record, checksum)) return 0;
     }
     return 1;
 }

@@ -5,6 +5,7 @@ import contextlib
 from collections import Counter, deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from itertools import pairwise
+from pathlib import Path
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,6 +21,9 @@ from shardline.format.segments import Segment
 from shardline.format.strips import Cutter
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES
+from shardline.native import direct_io
+from shardline.objects import layout
+from shardline.objects.address import is_folder
 from shardline.plan.boxes import run_starts
 from shardline.plan.restore.fetches import (
     FEW_READERS,
@@ -41,7 +45,7 @@ from shardline.protocol import coordinator_api as api
 from shardline.protocol import restore_api
 from shardline.protocol.agent_api import Loan
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments
-from shardline.rpc.host_channel import Arena
+from shardline.rpc.host_channel import SharedMemory
 from shardline.rpc.manifests import get_listings, get_manifest_header, get_pages, get_segments
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, cancel_all, in_thread, maybe_in_thread
@@ -51,10 +55,13 @@ _RELOCATE_SECONDS = 0.25
 LOCATED_SECTIONS_MAX = 256
 """A host that wants more asks only where those are that it will not get from an owner."""
 
+Offer = Callable[[Loan, SharedMemory], Awaitable[bool]]
+"""Has the workers copy the blocks out of the file, and says whether all have."""
+
 
 async def look_up(context: AgentContext, save: SaveId, layouts: list[bytes]) -> tuple[Lookup, Overlaps]:
     root = await get_manifest_header(context.leader, save)
-    lookup = Lookup(root, [unpack_layout(layout) for layout in layouts])
+    lookup = Lookup(root, [unpack_layout(each) for each in layouts])
     keys = await in_thread(lookup.keys, await get_pages(context.leader, save, lookup.tensor_pages()))
     return lookup, await in_thread(lookup.overlaps, await get_listings(context.leader, save, root, keys))
 
@@ -177,20 +184,43 @@ class BlockFetcher:
     def is_from_peer(self, fetch: Fetch) -> bool:
         return fetch.partition != NO_PARTITION or (bool(self._holders_of(fetch)) and not self._is_here(fetch))
 
-    async def lend(self, planned: PlannedFetch, offer: Callable[[Loan, Arena], Awaitable[bool]]) -> int:
+    async def lend_arena(self, planned: PlannedFetch, offer: Offer) -> int:
         """Offer the fetch's blocks if they lie in one arena of this host. Return their size if that is accepted."""
         if planned.strips is not None or not self._is_here(fetch := planned.fetch):
             return 0
-        placement, blocks = self._segments.find(fetch.runs)
-        found = self._context.warm_cache.locate(self._save.run, segment := placement.segment, blocks)
+        loan = self._loan_of(fetch)
+        found = self._context.warm_cache.locate(self._save.run, loan.segment, loan.blocks)
         if not found or len(arenas := {arena for arena, _, _ in found.places}) > 1:
             return 0
-        address, places = fetch.runs[0][0] - blocks[0] * BLOCK_BYTES, [place[1:] for place in found.places]
-        if not await offer(Loan(segment, address, blocks, places, found.checksums), arenas.pop()):
+        loan.places, loan.checksums = [place[1:] for place in found.places], found.checksums
+        if not await offer(loan, arenas.pop().for_reading()):
             return 0
         self._peers.note_delivery()
-        self._context.peer_server.count_warm(self._save.run, size := segment.plain_size(blocks))
+        self._context.peer_server.count_warm(self._save.run, size := loan.segment.plain_size(loan.blocks))
         return size
+
+    def is_only_in_folder(self, planned: PlannedFetch) -> bool:
+        """Whether `fetch` would go straight to a folder, since no other host wants the blocks and none holds them."""
+        objects, fetch = self._context.objects, planned.fetch
+        if not (objects and is_folder(objects.address)) or planned.strips is not None:
+            return False
+        return not (self.is_from_peer(fetch) or self._is_here(fetch))
+
+    async def lend_segment(self, planned: PlannedFetch, offer: Offer) -> int:
+        """The same for blocks that are only in a folder. If anything is amiss with them, `fetch` finds out what."""
+        loan, objects = self._loan_of(planned.fetch), self._context.objects
+        stored = self._segments.placement_at(loan.address).stored_as(self._save)
+        if not (objects and stored and loan.segment.k == 1):
+            return 0
+        path = Path(objects.address, layout.segment(stored.run, stored.serial, loan.segment.id))
+        if not await offer(loan, await in_thread(lambda: SharedMemory(direct_io.open_for_reading(path)))):
+            return 0
+        self._context.traffic.bytes_in += (size := loan.segment.plain_size(loan.blocks))
+        return size
+
+    def _loan_of(self, fetch: Fetch) -> Loan:
+        placement, blocks = self._segments.find(fetch.runs)
+        return Loan(placement.segment, fetch.runs[0][0] - blocks[0] * BLOCK_BYTES, blocks)
 
     async def fetch(self, planned: PlannedFetch, out: memoryview) -> int:
         """Put the fetch's blocks or strips in `out`, checked. Return how many bytes they are.

@@ -1,6 +1,7 @@
 """Copies restored blocks from the agent's window into the caller's state."""
 
 from collections.abc import Callable, Mapping, MutableMapping, MutableSequence
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -8,18 +9,23 @@ import numpy as np
 from shardline.errors import InvalidInputError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.tables import load_columns
 from shardline.format.values import pack_value, unpack_value
+from shardline.limits import MIB
 from shardline.native.copy import Copies
+from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import PER_RANK, Ints, Tensor, dot
 from shardline.plan.restore.pieces import PieceFinder, Pieces
-from shardline.protocol.agent_api import BlocksCopied, BlocksReady, RestorePlan
+from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Placed, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.devices import DeviceArray
 from shardline.worker.restore.aliases import Aliases, Filled, one_object_error
 from shardline.worker.restore.device_target import DeviceTarget, WindowLocks
 from shardline.worker.restore.fitting import Conversion, as_saved
-from shardline.worker.restore.loans import copy_lent
+from shardline.worker.restore.lanes import LANES, Lane, run_in_lanes
+from shardline.worker.restore.loans import Borrower
 from shardline.worker.restore.receipts import Receipts
 from shardline.worker.state import Box, FlatState, State, ValueRef, layout_of, locate
+
+_LANE_BYTES_MIN = MIB
 
 
 class RestoreTarget:
@@ -61,6 +67,7 @@ class RestoreTarget:
             flat.boxes = [box._replace(name=saved[box.name].name) for box in flat.boxes]
         self.layout, self._box_of_row = layout_of(flat.boxes, rank, is_restore=True)
         self._receipts = Receipts(len(self._box_of_row))
+        self._borrower = Borrower()
         self.copied = self._receipts.runs
         """The worker's `Read` refers to this very list, so it is up to date when it is repeated to a new agent."""
 
@@ -106,16 +113,28 @@ class RestoreTarget:
         """A loan that adds nothing to `copied` is declined. A device declines all, since only the window is locked."""
         self._receipts.require_plan(fill.plan)
         if fill.loan:
-            if arena and not self._devices and copy_lent(fill.loan, arena, self._copies, self._finder):
+            if arena and not self._devices and self._borrower.copy(fill.loan, arena, self._copies, self._finder):
                 self._receipts.add(fill)
             return
-        for placed in fill.ranges:
-            rows = self._finder.within(placed.start, placed.stop)
-            if rows.stop > rows.start:
-                self._copies[rows].run_from(placed.start, placed.stop, self._window.pointer + placed.offset)
+        step = max(-(-sum(each.stop - each.start for each in fill.ranges) // LANES), _LANE_BYTES_MIN)
+        parts = (
+            Placed(start, min(start + step, each.stop), each.offset + start - each.start)
+            for each in fill.ranges
+            for start in range(each.start, each.stop, step)
+        )
+        batches = batched_by_size(parts, lambda each: each.stop - each.start, step)
+        run_in_lanes([partial(self._copy_from_window, each) for each in batches])
         if self._devices:
             self._devices.copy(fill.ranges)
         self._receipts.add(fill)
+
+    def _copy_from_window(self, ranges: list[Placed], lane: Lane) -> bool:
+        with lane.writing():
+            for placed in ranges:
+                rows = self._finder.within(placed.start, placed.stop)
+                if rows.stop > rows.start:
+                    self._copies[rows].run_from(placed.start, placed.stop, self._window.pointer + placed.offset)
+        return True
 
     def end(self, ending: BlocksCopied) -> None:
         """Only a plan tells of a plain value's size, or that it was saved at all. So none may be missing."""

@@ -1,26 +1,85 @@
-"""Copies restored blocks straight from an arena of the worker's own host.
+"""Copies restored blocks straight from a file that the agent lends: an arena of this host, or a segment in a folder.
 
-A live job may overwrite the arena at any moment. So each block is first copied aside, and only that copy is checked and
-used. The arena is read and not mapped, which costs no address space, and cannot kill the trainer with SIGBUS.
+A live job may overwrite an arena at any moment. So each block is first read aside, and only that copy is checked and
+used. The file is read and not mapped, which costs no address space, and cannot kill the trainer with SIGBUS.
 """
+
+import contextlib
+import mmap
+from functools import partial
 
 import numpy as np
 
+from shardline import linux
 from shardline.format.segments import header_of
 from shardline.limits import BLOCK_BYTES
+from shardline.native import direct_io
 from shardline.native.copy import Copies
+from shardline.native.library import pointer_to
+from shardline.native.pages import HUGE_PAGE_BYTES
+from shardline.plan.boxes import Ints
 from shardline.plan.restore.pieces import PieceFinder
 from shardline.protocol.agent_api import Loan
 from shardline.rpc.host_channel import SharedMemory
+from shardline.worker.restore.lanes import LANES, Lane, run_in_lanes
+
+_BLOCKS_MIN, _BLOCKS_MAX = 8, 64
+"""Of one job. Fewer are not worth waking a thread for, and more would make a larger read than a disk gains by."""
+_BUFFER_BYTES = _BLOCKS_MAX * (BLOCK_BYTES + 3 * direct_io.PAGE_BYTES)
 
 
-def copy_lent(loan: Loan, arena: SharedMemory, copies: Copies, finder: PieceFinder) -> bool:
-    """Return whether all blocks that these copies read from were intact. No byte of any other is copied."""
-    numbers, places = np.array(loan.blocks, np.int64), np.array(loan.places, np.int64)
-    if not loan.segment.has(loan.blocks) or places[:, 1].sum() != loan.segment.plain_size(loan.blocks):
-        return False
-    starts, positions = numbers * BLOCK_BYTES, np.arange(len(numbers)) * BLOCK_BYTES
-    addresses, sizes = loan.address + starts, np.minimum(loan.segment.size - starts, BLOCK_BYTES)
-    first, stop = finder.within_each(addresses, addresses + sizes)
-    blocks = np.array([numbers, addresses, sizes, positions, np.frombuffer(loan.checksums, np.int64), first, stop]).T
-    return copies.run_from_file(header_of(loan.segment), blocks[first < stop], arena.fd, places)
+class Borrower:
+    """One restore's use of loans. After one that it could not use, it declines all, since that one may have hung."""
+
+    def __init__(self) -> None:
+        self._buffers: dict[int, memoryview] = {}
+        self._has_declined = False
+
+    def copy(self, loan: Loan, file: SharedMemory, copies: Copies, finder: PieceFinder) -> bool:
+        """Return whether all blocks that these copies read from were intact. No byte of any other is copied."""
+        if self._has_declined or not loan.segment.has(loan.blocks):
+            return False
+        numbers = np.array(loan.blocks, np.int64)
+        starts, positions = numbers * BLOCK_BYTES, np.arange(len(numbers)) * BLOCK_BYTES
+        addresses, sizes = loan.address + starts, np.minimum(loan.segment.size - starts, BLOCK_BYTES)
+        first, stop = finder.within_each(addresses, addresses + sizes)
+        checksums = np.frombuffer(loan.checksums, np.int64) if loan.places else 0 * numbers
+        blocks = np.array([numbers, addresses, sizes, positions, checksums, first, stop]).T[first < stop]
+        step = min(max(-(-len(blocks) // LANES), _BLOCKS_MIN), _BLOCKS_MAX)
+        if loan.places:
+            if (places := np.array(loan.places, np.int64))[:, 1].sum() != loan.segment.plain_size(loan.blocks):
+                return False
+            copy = partial(_from_arena, header_of(loan.segment), file, places, copies)
+        else:
+            copy = partial(self._from_segment, loan, file, copies)
+        jobs = [partial(copy, blocks[at : at + step]) for at in range(0, len(blocks), step)]
+        self._has_declined = not run_in_lanes(jobs, loan.seconds)
+        return not self._has_declined
+
+    def _from_segment(self, loan: Loan, file: SharedMemory, copies: Copies, blocks: Ints, lane: Lane) -> bool:
+        segment, ranges = loan.segment, loan.segment.record_ranges(blocks[:, 0].tolist())
+        try:
+            if lane.number not in self._buffers:
+                self._buffers[lane.number] = _huge_buffer()
+            parts = direct_io.read_ranges_of(file.fd, ranges, self._buffers[lane.number], direct_io.PAGE_BYTES)
+        except OSError:  # The agent meets the same, and knows what to say.
+            return False
+        if [len(part) for part in parts] != [size for _, size in ranges]:
+            return False
+        stride = segment.record_offset(1)
+        blocks[:, 3] = np.concatenate([pointer_to(part) + np.arange(0, len(part), stride) for part in parts])
+        with lane.writing():
+            return copies.run_from_records(header_of(segment), blocks)
+
+
+def _from_arena(segment: bytes, arena: SharedMemory, places: Ints, copies: Copies, blocks: Ints, lane: Lane) -> bool:
+    with lane.writing():
+        return copies.run_from_file(segment, blocks, arena.fd, places)
+
+
+def _huge_buffer() -> memoryview:
+    """Each small page would take a place of its own in the disk's queue."""
+    memory = mmap.mmap(-1, _BUFFER_BYTES + 2 * HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):
+        memory.madvise(linux.MADV_HUGEPAGE)
+    return (whole := memoryview(memory))[-pointer_to(whole) % HUGE_PAGE_BYTES :]
