@@ -29,6 +29,9 @@ os.environ.update(GCE_METADATA_HOST="127.0.0.1:1", GCE_METADATA_IP="127.0.0.1:1"
 for name in "AWS_PROFILE", "AWS_DEFAULT_PROFILE":
     os.environ.pop(name, None)
 
+if not Path("/dev/nvidiactl").exists():
+    os.environ["TRITON_INTERPRET"] = "1"  # The kernel that hashes replicas then runs on the CPU.
+
 collect_ignore = ["trainers"]  # They run only when the folder is named, as `make test-trainers` does.
 
 

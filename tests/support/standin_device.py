@@ -16,10 +16,11 @@ from unittest import mock
 import torch
 from torch.utils._pytree import tree_map_only
 
-from shardline.torch import devices
+from shardline.torch import devices, hashing, tensors
 
 GPU = torch.device("cuda", 3)
 aten = torch.ops.aten
+_empty, _kernel = torch.empty, hashing._kernel
 
 
 class WouldBlock(AssertionError):
@@ -51,11 +52,15 @@ class Stream:
             self.is_idle.set()
 
     def record_event(self) -> Any:
-        return SimpleNamespace(query=self.is_idle.is_set)
+        is_idle = self.is_idle
+        return SimpleNamespace(query=lambda: is_idle.is_set() and (self.catch_up() or True))
 
     def synchronize(self) -> None:
         if not self.is_idle.is_set():
             raise WouldBlock("This call would wait for the kernels that are queued.")
+        self.catch_up()
+
+    def catch_up(self) -> None:
         with self._working:
             while self.queued:
                 target, source = self.queued.pop(0)
@@ -78,8 +83,10 @@ class Cuda:
         self._here = _PerThread()
         self.total, self.reserved, self.peak, self.fraction = 100 << 20, 10 << 20, 10 << 20, 1.0
         self.is_fragmented = False
-        self.clones: list[tuple[Stream, weakref.ref[torch.UntypedStorage]]] = []
-        """The stream on which each was made, and its memory."""
+        self.clones: list[weakref.ref[torch.UntypedStorage]] = []
+        self.kernels: list[tuple[str, Stream]] = []
+        """Each copy of many tensors and each hash, with the stream on which it was launched."""
+        self._pinned: weakref.WeakValueDictionary[int, torch.UntypedStorage] = weakref.WeakValueDictionary()
 
     @contextlib.contextmanager
     def installed(self) -> Iterator[None]:
@@ -101,11 +108,42 @@ class Cuda:
                 get_per_process_memory_fraction=lambda _: self.fraction,
             ),
             mock.patch.object(torch, "Stream", self._take_stream),
+            mock.patch.object(torch, "empty", self._empty),
+            mock.patch.object(torch.Tensor, "pin_memory", lambda tensor: self._pin(tensor)),
+            mock.patch.object(hashing, "_kernel", lambda: self),
         ):
             try:
                 yield
             finally:
                 devices._side_stream.cache_clear()
+                tensors._hasher_on.cache_clear()
+
+    def __getitem__(self, grid: tuple[int, ...]) -> Any:
+        """Launch the hash, in Triton's interpreter."""
+
+        def launch(*arguments: Any) -> None:
+            self.kernels.append(("hash", self.current_stream()))
+            self.current_stream().catch_up()
+            _kernel()[grid](*tree_map_only(OnGpu, lambda tensor: tensor.hidden, arguments))
+
+        return launch
+
+    def _empty(self, *shape: Any, device: Any = None, **options: Any) -> torch.Tensor:
+        if device != GPU:
+            return _empty(*shape, device=device, **options)
+        tensor = _empty(*shape, **options)
+        if tensor.ndim == 2 and tensor.dtype == torch.uint8:
+            if self.is_fragmented:
+                raise torch.OutOfMemoryError
+            self.clones.append(weakref.ref(tensor.untyped_storage()))
+            self.reserved += tensor.nbytes
+            self.peak = max(self.peak, self.reserved)
+        return OnGpu(tensor)
+
+    def _pin(self, tensor: torch.Tensor) -> torch.Tensor:
+        pinned = tensor.clone()
+        self._pinned[pinned.data_ptr()] = pinned.untyped_storage()
+        return pinned
 
     def set_device(self, device: torch.device | int) -> None:
         self._here.device = device if isinstance(device, int) else device.index
@@ -126,8 +164,8 @@ class Cuda:
             (at, size) for at, size in zip(starts, self.locked.values(), strict=True) if -host.nbytes < at < size
         ]
         assert all(0 <= at <= size - host.nbytes for at, size in touched), "CUDA refuses memory that is partly locked."
-        is_locked = bool(touched) and host.is_contiguous()
-        (stream := self.current_stream()).queued.append((target, source))
+        is_locked = (bool(touched) or host.data_ptr() in self._pinned) and host.is_contiguous()
+        (stream := self.current_stream()).queued.append((target, source if source is host else source.clone()))
         self.bytes_copied += target.nbytes
         self.pageable_bytes += 0 if is_locked else target.nbytes
         self.most_bytes_queued = max(self.most_bytes_queued, sum(each.nbytes for each, _ in stream.queued))
@@ -174,9 +212,16 @@ class OnGpu(torch.Tensor):
         tensor.hidden = hidden
         return tensor
 
+    def data_ptr(self) -> int:
+        return self.hidden.data_ptr()
+
+    def record_stream(self, stream: Any) -> None:
+        pass
+
     @classmethod
     def __torch_dispatch__(cls, function: Any, types: Any, args: Any = (), kwargs: Any = None) -> Any:  # type: ignore[override]
-        is_to_host = function in (aten._foreach_copy_.default, aten.copy_.default) and not isinstance(args[0], OnGpu)
+        is_copy = function in (aten._foreach_copy_.default, aten.copy_.default)
+        is_to_host = is_copy and not isinstance(args[0][0] if isinstance(args[0], list) else args[0], OnGpu)
         is_from_host = function is aten.copy_.default and not isinstance(args[1], OnGpu)
         first = args[0]
         args, kwargs = tree_map_only(OnGpu, lambda tensor: tensor.hidden, (args, kwargs or {}))
@@ -188,14 +233,13 @@ class OnGpu(torch.Tensor):
         if function is aten.copy_.default:
             if is_from_host:
                 Cuda.active.transfer(args[0], args[1], args[1], args[2:] == (True,))
+            elif (stream := Cuda.active.current_stream()).queued:
+                stream.queued.append(args[:2])
             else:
-                Cuda.active.current_stream().queued.append(args[:2])
+                args[0].copy_(args[1])
             return first
         if function in (aten.index.Tensor, aten.equal.default):  # Each waits for a transfer.
             Cuda.active.current_stream().synchronize()
-        if function in (aten.cat.default, aten.clone.default) and Cuda.active.is_fragmented:
-            raise torch.OutOfMemoryError
-        result = function(*args, **kwargs)
-        if function is aten.cat.default:
-            Cuda.active.clones.append((Cuda.active.current_stream(), weakref.ref(result.untyped_storage())))
-        return tree_map_only(torch.Tensor, OnGpu, result)
+        if function is aten._foreach_copy_.default:
+            Cuda.active.kernels.append(("copy", Cuda.active.current_stream()))
+        return tree_map_only(torch.Tensor, OnGpu, function(*args, **kwargs))

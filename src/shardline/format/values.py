@@ -85,6 +85,11 @@ def pack_value(value: object) -> bytes:
     return _LENGTH.pack(len(body)) + body + bytes(-size % unit)
 
 
+def frozen(value: object) -> Unreadable:
+    """Return what is packed as this value is now. Only the memory of an `Unreadable` in it is read later."""
+    return Unreadable(_to_tree(value))
+
+
 def unpack_value(data: bytes | memoryview, build: Callable[[Any], Any] | None = None) -> Any:
     try:
         return (build or from_tree)(tree_in(data))

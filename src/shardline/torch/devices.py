@@ -10,8 +10,10 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache
+from typing import Any
 
 import torch
+from numpy.typing import NDArray
 
 from shardline.adapter import pointer_to
 
@@ -74,13 +76,55 @@ def on_trainer_stream(device: torch.device) -> Iterator[bool]:
             torch.accelerator.current_stream(device).synchronize()
 
 
+@contextlib.contextmanager
+def launching_on(device: torch.device) -> Iterator[object]:
+    """Make it the current device for a while, which is where Triton launches. Yield its current stream."""
+    with torch.cuda.device(device) if _has_queue(device) else contextlib.nullcontext():
+        yield torch.accelerator.current_stream(device) if _has_queue(device) else None
+
+
+def uploaded(array: NDArray[Any], device: torch.device) -> torch.Tensor:
+    """A copy from pageable memory would wait for the queued kernels."""
+    host = torch.from_numpy(array)
+    return torch.empty(host.shape, dtype=host.dtype, device=device).copy_(_page_locked(host, device), True)
+
+
+class Downloads:
+    """Copies to the host that are queued behind the trainer's kernels."""
+
+    def __init__(self) -> None:
+        self._devices = set[torch.device]()
+
+    def queue(self, source: torch.Tensor) -> memoryview:
+        """Take a tensor of bytes, and return where they will be."""
+        self._devices.add(source.device)
+        host = _page_locked(torch.zeros(source.shape, dtype=torch.uint8, device="cpu"), source.device)
+        return host.copy_(source, is_cuda(source.device)).view(-1).numpy().data
+
+    def waiter(self) -> Callable[[float], bool] | None:
+        return QueuedWork(self._devices).wait if self._devices else None
+
+
+def _page_locked(host: torch.Tensor, device: torch.device) -> torch.Tensor:
+    return host.pin_memory() if device.type == "cuda" else host
+
+
+def note_use(tensor: torch.Tensor) -> None:
+    """Torch would otherwise give freed memory away while another stream than its first has yet to write to it."""
+    if _has_queue(tensor.device):
+        tensor.record_stream(torch.accelerator.current_stream(tensor.device))
+
+
+def is_cuda(device: torch.device) -> bool:
+    """Clones and hashes are made only there."""
+    return device.type == "cuda"
+
+
 def has_room(device: torch.device, size: int) -> bool:
     """Whether so many more bytes would have fitted beside the most that the trainer has taken so far.
 
     What the allocator has cached counts as taken. It is what a step needs, even if the program resets the statistics.
     """
-    if device.type != "cuda":
-        return False
     free, total = torch.cuda.mem_get_info(device)
     reserved = torch.cuda.memory_stats_as_nested_dict(device)["reserved_bytes"]["all"]
     limit = min(reserved["current"] + free, total * torch.cuda.get_per_process_memory_fraction(device))

@@ -16,6 +16,7 @@ from torch.distributed.tensor import DTensor
 from shardline import State
 from shardline.adapter import Box, FlatState, LocatedState, Recorder, Scalars, Sources, pack_plain
 from shardline.torch import tensors
+from shardline.torch.devices import Downloads
 from shardline.torch.insides import beyond_placements
 from shardline.torch.orders import Orders
 from shardline.torch.protocols import MARKS
@@ -67,8 +68,8 @@ class Locator:
         self._sharder, self._recorder, self._orders = sharder, Recorder(), Orders()
         self._known, self._scalars, self._other_boxes = _Known([], [], []), Scalars(), list[Box]()
 
-    def walk(self, state: State) -> TreeToSave:
-        return TreeToSave(state, Scalars(self._scalars), Recorder(self._recorder))
+    def walk(self, state: State, downloads: Downloads | None = None) -> TreeToSave:
+        return TreeToSave(state, Scalars(self._scalars), Recorder(self._recorder), downloads)
 
     def locate(self, tree: TreeToSave) -> LocatedState:
         columns = tree.columns = TensorColumns(list(tree.ordinary), list(tree.ordinary.values()))
@@ -120,7 +121,7 @@ class Locator:
                 raise
             is_conj, is_neg = local.is_conj(), local.is_neg()
             signature = mesh, placements, order, meta, local.dtype, shape, strides, size, is_cpu, is_conj, is_neg
-            if not (MARKS.isdisjoint(vars(tensor)) and MARKS.isdisjoint(vars(local))):
+            if not (MARKS.isdisjoint(tensor.__dict__) and (local is tensor or MARKS.isdisjoint(local.__dict__))):
                 changed[len(pointers)] = None, None  # It may say something else at the next save.
             elif signature != last or (view and not view.is_at(storage, pointer)):
                 changed[len(pointers)] = signature, self._work_out(columns.names[len(pointers)], tensor, local)

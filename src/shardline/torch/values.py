@@ -11,10 +11,11 @@ import torch
 from torch.distributed.tensor import DTensor
 
 from shardline import InvalidInputError, Keyed, PerRank, Shard, register_type
-from shardline.adapter import Filled, pack_value
+from shardline.adapter import Filled, Unreadable, pack_value
 from shardline.torch.blanks import Order, device_named, order_of, zeros
+from shardline.torch.devices import Downloads
 from shardline.torch.insides import ShardedTensor
-from shardline.torch.tensors import bytes_of, data_of, dtype_named, name_of, require_dense
+from shardline.torch.tensors import bytes_of, data_of, dtype_named, is_on_host, name_of, require_dense
 
 TAG = "\0shardline.torch"
 """The first item of each tuple that encodes a PyTorch object or a buffer."""
@@ -29,10 +30,11 @@ register_type(torch.Size, "torch.Size", tuple, torch.Size)
 register_type(type(torch.__version__), "torch.TorchVersion", str, type(torch.__version__))
 
 
-def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False) -> Any:
+def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False, downloads: Downloads | None = None) -> Any:
     """Encode the PyTorch objects in a value. An unknown type is left as it is, and the save then refuses it.
 
     With `is_for_any_reader`, the registered types stay as they are, since the core's Checkpointer decodes only those.
+    With `downloads`, this waits for no device, and the result has its bytes only once those have arrived.
     """
     match value:
         case torch.Size() | torch.dtype() | torch.device() if is_for_any_reader:
@@ -43,13 +45,15 @@ def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False) -> Any:
             kind = type(value).__name__
             raise InvalidInputError(f"{name!r} holds a {kind} in a {_WHOLES}. Use a list or a dict.")
         case torch.nn.Parameter() if type(value) is torch.nn.Parameter:
-            return TAG, "parameter", to_plain(name, value.data), value.requires_grad
+            return TAG, "parameter", to_plain(name, value.data, downloads=downloads), value.requires_grad
         case torch.Tensor() if type(value) is torch.Tensor and value.requires_grad:
-            return TAG, "requires_grad", to_plain(name, value.detach())
+            return TAG, "requires_grad", to_plain(name, value.detach(), downloads=downloads)
         case torch.Tensor() if type(value) is torch.Tensor:
             require_dense(name, value)
             home = () if value.is_cpu and value.is_contiguous() else (order_of(value), value.device.type)
-            return TAG, "tensor", name_of(value.dtype), tuple(value.shape), _bytes_in(value), *home
+            is_later = downloads and value.numel() and not is_on_host(value)
+            data = Unreadable(downloads.queue(bytes_of(value))) if downloads and is_later else _bytes_in(value)
+            return TAG, "tensor", name_of(value.dtype), tuple(value.shape), data, *home
         case torch.Size():
             return TAG, "size", *value
         case torch.dtype():
@@ -58,7 +62,12 @@ def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False) -> Any:
             return TAG, "device", str(value)
         case io.BytesIO() if type(value) is io.BytesIO:
             return TAG, "buffer", value.getvalue()
-    return map_items(value, lambda _, item: to_plain(name, item, is_for_any_reader=is_for_any_reader))
+
+    def convert(key: object, item: Any) -> Any:
+        is_hashed = key is NO_KEY or type(value) in (set, frozenset)
+        return to_plain(name, item, is_for_any_reader=is_for_any_reader, downloads=None if is_hashed else downloads)
+
+    return map_items(value, convert)
 
 
 def from_plain(name: str, value: Any, old: Any = None, filled: Filled | None = None) -> Any:

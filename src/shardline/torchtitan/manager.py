@@ -343,7 +343,7 @@ class CheckpointManager(stock.CheckpointManager):
         return weights | {name: weights[name].to(self.export_dtype) for name in floats if self.last_save_model_only}
 
     def _maybe_wait_for_staging(self) -> None:
-        self.checkpointer.wait_staged()
+        self.checkpointer.wait_copied_or_cloned()
 
     def _wait_for_saving(self) -> None:
         self.checkpointer.wait()

@@ -32,6 +32,19 @@ Read = Callable[[Iterable[Transfer], float], bool]
 """Copies to the host, on any thread, and returns whether it finished before the deadline."""
 PageLocker = Callable[[memoryview], Callable[[], None] | None]
 """Page-locks memory, which speeds up copies to and from a device. It returns a function that unlocks it, or None."""
+Hasher = Callable[[list["DeviceArray"], NDArray[np.int64]], "DeviceArray"]
+"""Queues the hashing of ranges of bytes behind the trainer's work, and returns where each array's sum will be.
+
+A range is an array's number, and the positions of a first byte and of the end. native/hashing.py defines the hash.
+"""
+
+
+class Cloned(NamedTuple):
+    """A part of an array, and where a clone has its bytes in C order. The shape ends with the item's size."""
+
+    part: Index
+    shape: tuple[int, ...]
+    start: int
 
 
 class DeviceArray(ABC):
@@ -40,6 +53,8 @@ class DeviceArray(ABC):
     dtype: str
     shape: tuple[int, ...]
     itemsize: int
+    device: Any = None
+    """Arrays for which this is equal share a `Clone`."""
 
     @staticmethod
     @abstractmethod
@@ -55,8 +70,16 @@ class DeviceArray(ABC):
     def set_aside(arrays: Collection["DeviceArray"]) -> Iterable["DeviceArray"] | None:
         """For an overlapped save, return arrays with these values that no later work of the trainer can change.
 
-        Called on the trainer's thread, just before `plan_reads`. With None, the save copies them before it returns.
+        Called on the trainer's thread, just before `plan_reads`. With None, the save tries `new_clone`.
         """
+        return None
+
+    def new_clone(self) -> "Clone | None":
+        """Return an empty one for this array's device. Without one, an overlapped save copies before it returns."""
+        return None
+
+    def hasher(self) -> Hasher | None:
+        """Without one, the whole of a replica crosses to the host to be hashed. A device's arrays share one."""
         return None
 
     def page_locker(self) -> PageLocker:
@@ -83,3 +106,14 @@ class DeviceArray(ABC):
         """A library may queue these and wait once. The memory on the host is used again as soon as this ends."""
         for array, part, host in writes:
             array.write(part, host)
+
+
+class Clone(DeviceArray):
+    """A flat array of bytes, which a rank keeps on a device for its overlapped saves."""
+
+    @abstractmethod
+    def fill(self, arrays: list[DeviceArray], parts: list[Cloned], size: int) -> bool:
+        """Queue a copy of each array's part behind the trainer's work, or return False if `size` bytes do not fit.
+
+        It must not wait. `parts` is the same list for as long as it is equal.
+        """

@@ -69,6 +69,7 @@ RUNS = {
     "speed.dense_restore": Tiny(
         "--hosts 2 --mib 4 --runs 1", "of the hosts' links", "dense_restore", judges_speed=True, has_own_network=True
     ),
+    "speed.device_calls": Tiny("--tensors 40 --runs 2 --launches 100", "added to a step"),
     "speed.device_restore": Tiny("--device cpu --gb 0.002 --repeats 1", "DCP .* GB/s", "device_restore"),
     "speed.figures": Tiny("--size 1MB --repeats 1", "diverged"),
     "speed.first_commit": Tiny("--repeats 1", "after the coordinator's agent is killed", "first_commit"),

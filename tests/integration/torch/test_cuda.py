@@ -108,16 +108,15 @@ def test_a_device_may_write_to_page_locked_memory_during_the_copy(ckpt):
     assert_holds(ckpt, {"w": torch.ones(ITEMS)})
 
 
-def test_a_clone_is_made_only_if_the_step_s_peak_leaves_room_and_is_then_freed(ckpt):
+def test_a_clone_is_made_only_if_the_step_s_peak_leaves_room(ckpt):
     def cloned_bytes(step):
-        before, during = torch.cuda.memory_allocated(), []
-        outcome = save_around(ckpt, state, lambda: during.append(torch.cuda.memory_allocated()), step)
+        assert save_around(ckpt, state, lambda: None, step) == Outcome("committed")
         ckpt._copy_thread.finish()
-        assert (outcome, torch.cuda.memory_allocated()) == (Outcome("committed"), before)
-        return during[0] - before
+        return torch.cuda.memory_allocated() - before
 
     state = {"w": torch.ones(ITEMS, device="cuda")}
-    assert cloned_bytes(1) >= 4 * ITEMS
+    before = torch.cuda.memory_allocated()
+    assert cloned_bytes(0) == cloned_bytes(1) >= 4 * ITEMS
     try:
         torch.cuda.empty_cache()
         torch.empty(int(0.98 * torch.cuda.mem_get_info()[0]), dtype=torch.uint8, device="cuda")
@@ -149,4 +148,4 @@ def test_replicas_on_the_device_have_the_fingerprints_of_those_on_the_host():
     )
     found, expected = (Stager(0, 3, thread).plan(each, 1).make(math.inf) for each in (on_gpu, on_host))
     thread.close()
-    assert found == expected is not None
+    assert found == expected is not None and on_gpu["w0"].data.hasher()

@@ -1,56 +1,27 @@
 """What a save asks of an accelerator, checked on a stand-in. test_cuda.py needs a real one."""
 
-import gc
 import math
 import os
-import secrets
 import threading
 from collections import Counter
-from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
+import standin_saves
 import torch
-from harness import PATIENCE, Cluster, eventually
+from harness import PATIENCE, eventually
 from overlapping import save_around
 from standin_device import GPU, Cuda, OnGpu
-from torch import nn
+from standin_saves import ITEMS, Open, assert_saves_exactly, weights
 
 from shardline import Outcome, Shard
 from shardline.limits import KIB
-from shardline.torch import Checkpointer, tensors
+from shardline.torch import tensors
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.save.staging import Stager
 
-ITEMS = 64 * KIB
-Open = Callable[..., Checkpointer]
-
-
-@pytest.fixture
-def cuda() -> Iterator[Cuda]:
-    threads = set(threading.enumerate())
-    with (cuda := Cuda()).installed():
-        yield cuda
-        for thread in set(threading.enumerate()) - threads:
-            thread.join(1)  # A copy thread holds its arena until it ends.
-        gc.collect()  # Arenas must be unlocked while the stand-in is still there.
-
-
-@pytest.fixture
-def opened(healthy: Cluster, cuda: Cuda) -> Open:
-    run, host = secrets.token_hex(8), healthy.host("host-0")
-    return lambda **options: Checkpointer(healthy.store, run, host=host, timeout=PATIENCE, **options)
-
-
-def weights(count: int) -> dict[str, Any]:
-    return {f"w{n}": nn.Parameter(OnGpu(torch.randn(ITEMS)), requires_grad=False) for n in range(count)}
-
-
-def assert_saves_exactly(ckpt: Checkpointer, step: int, state: dict[str, Any], overlap: bool = False) -> None:
-    assert ckpt.save(step, state, overlap=overlap).wait(PATIENCE) == Outcome("committed")
-    ckpt.restore(restored := {name: torch.zeros(ITEMS) for name in state})
-    assert all(torch.equal(restored[name], tensor.hidden) for name, tensor in state.items())
+cuda, opened = standin_saves.cuda, standin_saves.opened
 
 
 def test_saves_use_one_stream_and_only_their_own_device(cuda: Cuda, opened: Open) -> None:
@@ -97,8 +68,7 @@ def test_the_replay_of_a_graph_during_the_copy_changes_nothing_in_the_save(cuda:
             for each in state.values():
                 each.hidden.add_(1)
         assert save.wait(PATIENCE) == Outcome("committed")
-        ckpt._copy_thread.finish()
-        assert [(stream, memory()) for stream, memory in cuda.clones] == [(cuda.trainer_stream, None)] * 2  # by width
+        assert cuda.kernels == [("copy", cuda.trainer_stream)] * 2  # by width
         ckpt.restore(restored := {name: torch.zeros_like(each) for name, each in expected.items()})
     torch.testing.assert_close(restored, expected, rtol=0, atol=0)
 
@@ -107,14 +77,18 @@ def test_the_replay_of_a_graph_during_the_copy_changes_nothing_in_the_save(cuda:
     "shortage",
     [{"reserved": 95 << 20, "peak": 95 << 20}, {"peak": 95 << 20}, {"fraction": 0.11}, {"is_fragmented": True}],
 )
-def test_without_room_for_a_clone_the_call_makes_the_transfer(cuda: Cuda, opened: Open, shortage: Any) -> None:
+def test_without_room_for_a_clone_the_call_makes_the_transfer(
+    cuda: Cuda, opened: Open, shortage: Any, caplog: Any
+) -> None:
     vars(cuda).update(shortage)
     with opened() as ckpt:
         state = weights(2)
         expected = state["w0"].hidden.clone()
         assert save_around(ckpt, state, state["w0"].hidden.zero_) == Outcome("committed")
         ckpt.restore({"w0": (restored := torch.zeros(ITEMS))})
+        assert_saves_exactly(ckpt, 2, state, overlap=True)
     assert restored.equal(expected) and not cuda.clones
+    assert caplog.text.count("no room on cuda:3 for a clone") == 1
     assert (cuda.pageable_bytes, cuda.contexts) == (0, {GPU.index})
 
 
@@ -168,8 +142,9 @@ def test_a_refused_lock_only_warns(cuda: Cuda, opened: Open, caplog: pytest.LogC
 
 
 def test_replicas_are_checked_in_page_locked_memory_that_is_used_again(cuda, monkeypatch):
-    """Rank 0 stages a part of each tensor. It checks the other part, and hashes the whole."""
-    monkeypatch.setattr("shardline.worker.save.fetching._SCRATCH_BYTES", 5 << 20)
+    """Rank 0 stages a part of each tensor. The device cannot hash the rest, so that crosses to the host too."""
+    monkeypatch.setattr(OnDevice, "hasher", lambda _: None)
+    monkeypatch.setattr("shardline.worker.save.device_plan.SCRATCH_BYTES", 5 << 20)
     monkeypatch.setattr("shardline.plan.layout.PIECE_BYTES_MIN", 1000)
     wholes, copy_thread = [torch.randn(1 << 20) for _ in range(6)], CopyThread()
     on_gpu, on_host = (
@@ -180,7 +155,7 @@ def test_replicas_are_checked_in_page_locked_memory_that_is_used_again(cuda, mon
     for step in (1, 2):
         expected = Stager(0, 2, copy_thread).plan(on_host, step).make(math.inf)
         assert stager.plan(on_gpu, step).make(math.inf) == expected is not None
-    assert cuda.bytes_copied > 2 * sum(each.nbytes for each in wholes) and cuda.pageable_bytes == 0
+    assert cuda.bytes_copied == 2 * sum(each.nbytes for each in wholes) and cuda.pageable_bytes == 0
     assert len(cuda.locking_threads) == 2 and min(cuda.locked.values()) <= 5 << 20
     copy_thread.close()
 

@@ -1,73 +1,143 @@
-"""The part of a local copy that reads from devices. All of it runs on the copy thread."""
+"""The part of a local copy that reads from devices. The trainer's thread queues work there, and never waits for it."""
 
 import contextlib
-import math
-from collections.abc import Iterator, Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Hashable, Iterable, Mapping
+from functools import partial
+from typing import Any, NamedTuple
 from weakref import WeakKeyDictionary
 
 import numpy as np
 from numpy.typing import NDArray
 
 from shardline.limits import MIB
-from shardline.native.hashing import hash_of
-from shardline.plan.batches import batched_by_size
+from shardline.native.copy import Copies
 from shardline.plan.boxes import Ints, Mask
-from shardline.plan.layout import Holdings, sizes_of
+from shardline.plan.fingerprints import unstaged_parts
 from shardline.rpc.host_channel import Arena
-from shardline.worker.devices import DeviceArray, Index, Read, Transfer
+from shardline.worker.devices import Clone, DeviceArray, Read, Transfer
+from shardline.worker.logs import log
 from shardline.worker.save.arenas import lock_pages_once
-from shardline.worker.state import Array
+from shardline.worker.save.device_plan import DevicePlan, Piece, Placement, Rows, Stretch
 
-_SCRATCH_BYTES = 64 * MIB
-"""What is hashed but not staged comes through page-locked memory of this size, or of that of the largest box."""
-_ALIGNMENT = 64
+Clones = dict[Hashable, Clone]
+"""By device."""
 
 
-class _Check(NamedTuple):
-    """An array that is fetched only to be hashed. Its shape ends with the item's size."""
+class Fetch(NamedTuple):
+    run: Callable[[float], NDArray[np.uint64] | None]
+    """Returns the hash of each row's unstaged bytes, or None once the deadline passes. The host's rows get 0."""
+    is_set_aside: bool
+    """Whether all that it reads is out of the trainer's reach."""
 
-    row: int
-    array: DeviceArray
-    shape: tuple[int, ...]
 
-    def room(self) -> int:
-        return -(-math.prod(self.shape) // _ALIGNMENT) * _ALIGNMENT
+class _Kept(NamedTuple):
+    plan: DevicePlan
+    shared: set[int]
+    """The boxes that have bytes to be hashed."""
+    targets: WeakKeyDictionary[Arena, dict[tuple[bool, int], list[Any]]]
+    """The library's views of an arena or a scratch, by whether they are for clones, and by the list of transfers."""
+
+
+class _Queued(NamedTuple):
+    """What one save has queued on its devices."""
+
+    kept: _Kept
+    arrays: list[DeviceArray]
+    clones: Clones
+    sums: list[tuple[Ints, DeviceArray]]
+    """Rows, and where their hashes will be."""
+    read: Read
 
 
 class Fetcher:
-    """Copies one layout's arrays from devices. `box_of_row` gives each row's position in `Sources`."""
+    """One rank's. It keeps the last plan, and a clone on each device."""
 
-    def __init__(self, held: Holdings, owned: Holdings, offsets: Ints, box_of_row: Ints) -> None:
-        self._held, self._owned, self._offsets, self._box_of_row = held, owned, offsets, box_of_row
-        self._is_owned: list[bool] = (sizes_of(owned) > 0).tolist()
-        self._views: WeakKeyDictionary[Arena, dict[int, tuple[Index, Array, object]]] = WeakKeyDictionary()
+    def __init__(self) -> None:
+        self._kept: _Kept | None = None
         self._scratches: list[Arena] = []
-        """Those that are not in use. A call may fetch while the copy thread does."""
+        self._clones: list[Clones] = []
+        """Like the scratches, only those that are not in use. A call may fetch while the copy thread does."""
+        self._has_warned = False
 
-    def fetch(
-        self, arrays: Mapping[int, DeviceArray], read: Read, arena: Arena, compared: Mask, deadline: float
-    ) -> NDArray[np.uint64] | None:
-        """Return for each row the hash of what is not staged, or None once the deadline passes. The host's get 0."""
-        lock_pages_once(arena, locker := next(iter(arrays.values())).page_locker())
-        if not read(self._transfers(arrays, arena), deadline):
+    def prepare(self, rows: Rows, on_devices: Mapping[int, DeviceArray]) -> None:
+        """A library may take seconds to make its first `Hasher`."""
+        self._kept_for(rows, on_devices)
+
+    def begin(
+        self, rows: Rows, on_devices: Mapping[int, DeviceArray], arena: Arena, compared: Mask, overlap: bool
+    ) -> Fetch:
+        kept, arrays = self._kept_for(rows, on_devices), list(on_devices.values())
+        unchanging = arrays[0].set_aside(arrays) if overlap else None
+        clones = self._clone(kept.plan, arrays) if overlap and not unchanging else {}
+        arrays, sums = list(unchanging or arrays), []
+        for hasher, (numbers, hashed, table) in kept.plan.ranges.items():
+            if len(table := table[compared[hashed][table[:, 0]]]):
+                sums.append((hashed, hasher([arrays[number] for number in numbers], table)))
+        if overlap and not kept.plan.staged and not kept.plan.batches:
+            unchanging = arrays
+        read = arrays[0].plan_reads([*(clones.values() or arrays), *(array for _, array in sums)])
+        run = partial(self._fetch, _Queued(kept, arrays, clones, sums, read), arena, compared)
+        return Fetch(run, bool(unchanging or clones))
+
+    def release(self) -> None:
+        self._kept, self._scratches, self._clones = None, [], []
+
+    def _kept_for(self, rows: Rows, on_devices: Mapping[int, DeviceArray]) -> _Kept:
+        kept = kept if (kept := self._kept) and kept.plan.rows is rows else None
+        shared = kept.shared if kept else set(rows.boxes[unstaged_parts(rows.held, rows.owned)[0]].tolist())
+        hashers = [each.hasher() if box in shared else None for box, each in on_devices.items()]
+        arrays = on_devices.values()
+        placement = Placement(list(on_devices), [len(a.shape) for a in arrays], [a.device for a in arrays], hashers)
+        if not kept or kept.plan.placement != placement:
+            self._kept = kept = _Kept(DevicePlan(rows, placement), shared, WeakKeyDictionary())
+        return kept
+
+    def _clone(self, plan: DevicePlan, arrays: list[DeviceArray]) -> Clones:
+        """Return none unless all devices have room."""
+        idle, clones = Clones(), Clones()
+        with contextlib.suppress(IndexError):
+            idle = self._clones.pop()
+        for device, (numbers, parts, size) in plan.images.items():
+            if (clone := idle.pop(device, None) or arrays[numbers[0]].new_clone()) is None:
+                return {}
+            if not clone.fill([arrays[number] for number in numbers], parts, size):
+                if not self._has_warned:
+                    log.warning(
+                        "Shardline finds no room on %s for a clone of %d MiB. A call with `overlap` waits for the "
+                        "transfer to the host whenever that is so.",
+                        device,
+                        -(-size // MIB),
+                    )
+                self._has_warned = True
+                return {}
+            clones[device] = clone
+        return clones
+
+    def _fetch(self, queued: _Queued, arena: Arena, compared: Mask, deadline: float) -> NDArray[np.uint64] | None:
+        """A clone is kept only if all has gone well, since a device may otherwise have yet to fill it."""
+        plan, first, idle = queued.kept.plan, queued.arrays[0], self._clones
+        lock_pages_once(arena, first.page_locker())
+        if not queued.read(_transfers(queued, arena, 0), deadline):
             return None
-        found, rows = np.zeros(len(self._held), np.uint64), np.flatnonzero(compared).tolist()
-        hashed = ((row, arrays.get(int(self._box_of_row[row]))) for row in rows)
-        checks = [_Check(row, array, (*array.shape, array.itemsize)) for row, array in hashed if array is not None]
-        if batches := list(batched_by_size(checks, _Check.room, _SCRATCH_BYTES)):
-            scratch = self._take_scratch(max(sum(map(_Check.room, batch)) for batch in batches))
-            lock_pages_once(scratch, locker)
-            for batch in batches:
-                transfers, hosts = _placed(batch, scratch)
-                if not read(transfers, deadline):
+        hashes = np.zeros(len(compared), np.uint64)
+        for rows, sums in queued.sums:
+            host = np.empty((len(rows), 8), np.uint8)
+            if not queued.read([Transfer(sums, (), sums.target_for(host), host.size)], deadline):
+                return None
+            hashes[rows] = host.view(np.uint64)[:, 0]
+        if wanted := [(number, each) for number, each in enumerate(plan.batches, 1) if compared[each.rows].any()]:
+            lock_pages_once(scratch := self._take_scratch(max(each.size for each in plan.batches)), first.page_locker())
+            for number, batch in wanted:
+                parts = Copies(batch.table).moved(np.array(scratch.pointer), 0)
+                if not queued.read(_transfers(queued, scratch, number), deadline):
                     return None
-                for check, host in zip(batch, hosts, strict=True):
-                    if self._is_owned[check.row]:
-                        host[self._slices(check.row, check.array)[0]] = 0
-                    found[check.row] = hash_of(host)
+                if (found := parts.hashes(deadline)) is None:
+                    return None
+                np.add.at(hashes, batch.rows, found * compared[batch.rows])
             self._scratches.append(scratch)
-        return found
+        if queued.clones:
+            idle[:] = [queued.clones]
+        return hashes
 
     def _take_scratch(self, size: int) -> Arena:
         with contextlib.suppress(IndexError):
@@ -75,32 +145,19 @@ class Fetcher:
                 return scratch
         return Arena.create("scratch", size)
 
-    def _transfers(self, arrays: Mapping[int, DeviceArray], arena: Arena) -> Iterator[Transfer]:
-        views = self._views.setdefault(arena, {})
-        for row, box in enumerate(self._box_of_row.tolist()):
-            if self._is_owned[row] and (array := arrays.get(box)) is not None:
-                if row not in views:
-                    views[row] = self._view(row, array, arena)
-                part, host, target = views[row]
-                yield Transfer(array, part, target, host.size)
 
-    def _slices(self, row: int, array: DeviceArray) -> tuple[Index, tuple[int, ...]]:
-        """Return where this rank's part is in the array of this row, and its shape."""
-        first, stop = ((edge[row] - self._held.lo[row]).tolist() for edge in (self._owned.lo, self._owned.hi))
-        part = tuple(map(slice, first, stop))[: len(array.shape)]
-        return part, tuple(each.stop - each.start for each in part)
-
-    def _view(self, row: int, array: DeviceArray, arena: Arena) -> tuple[Index, Array, object]:
-        """Return the part of the array that this rank stages, or () for all of it, and two views of its place."""
-        part, shape = self._slices(row, array)
-        host = np.ndarray((*shape, array.itemsize), np.uint8, arena.view, int(self._offsets[row]))
-        return () if shape == array.shape else part, host, array.target_for(host)
-
-
-def _placed(checks: list[_Check], scratch: Arena) -> tuple[list[Transfer], list[NDArray[np.uint8]]]:
-    transfers, hosts, offset = [], [], 0
-    for check in checks:
-        hosts.append(host := np.ndarray(check.shape, np.uint8, scratch.view, offset))
-        transfers.append(Transfer(check.array, (), check.array.target_for(host), host.size))
-        offset += check.room()
-    return transfers, hosts
+def _transfers(queued: _Queued, memory: Arena, number: int) -> Iterable[Transfer]:
+    """With 0 they are those into the arena, and otherwise those of that batch."""
+    (plan, _, kept), arrays, clones = queued.kept, queued.arrays, queued.clones
+    pieces: list[Piece] = plan.batches[number - 1].pieces if number else plan.staged
+    stretches: list[Stretch] = plan.stretches[number] if clones else []
+    if (targets := kept.setdefault(memory, {}).get(key := (bool(clones), number))) is None:
+        places = [((s.size, 1), s.offset) for s in stretches] if clones else [(p.shape, p.offset) for p in pieces]
+        hosts = (np.ndarray(shape, np.uint8, memory.view, offset) for shape, offset in places)
+        targets = kept[memory][key] = list(map(arrays[0].target_for, hosts))
+    if clones:
+        return (
+            Transfer(clones[device], (slice(start, start + size),), target, size)
+            for (device, start, _, size), target in zip(stretches, targets, strict=True)
+        )
+    return (Transfer(arrays[p.array], p.part, target, p.size) for p, target in zip(pieces, targets, strict=True))

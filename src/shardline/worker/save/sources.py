@@ -1,6 +1,6 @@
 """Where the bytes of a state are at the moment of a save."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from ctypes import c_size_t
 from dataclasses import dataclass, field
 from typing import Any
@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 
 from shardline.worker.devices import DeviceArray
+from shardline.worker.save.arriving import Arriving
 from shardline.worker.save.padding import padded_dtypes
 from shardline.worker.save.scalars import PackedScalars
 from shardline.worker.state import Array, Box
@@ -32,6 +33,7 @@ class Sources:
     """What owns the memory. The copy holds this until it ends, since it knows only addresses."""
     padded: dict[int, np.dtype[Any]] = field(default_factory=dict)
     """The dtypes of the arrays whose items have padding, by their positions in `boxes`."""
+    arriving: Arriving | None = None
 
     def add(self, boxes: list[Box], arrays: list[Array | DeviceArray]) -> None:
         # A new tuple for each array would set off garbage collections, so equal strides share one.
@@ -49,7 +51,7 @@ class Sources:
         self.keep_alive += arrays
 
     def copy(self) -> "Sources":
-        return Sources(*(column.copy() for column in vars(self).values()))
+        return Sources(*(column.copy() for name, column in vars(self).items() if name != "arriving"))
 
 
 class LocatedState(dict[str, Any]):
@@ -60,3 +62,5 @@ class LocatedState(dict[str, Any]):
         self.sources, self.scalars = sources, scalars
         self.may_change = frozenset[str]()
         """The names of the arrays that an overlapped save must copy before it returns."""
+        self.wait_for_values: Callable[[float], bool] | None = None
+        """If a device has yet to fill memory in the plain values, returns whether it has done so by the deadline."""
