@@ -1,4 +1,5 @@
-# Agents that outlive the trainers' pods. Use an image with the trainers' release of Shardline, and first:
+# Agents that outlive the trainers' pods. This needs privileges, and kubernetes-sidecar.yml does not.
+# Use an image with the trainers' release of Shardline, and first:
 #
 #     kubectl create secret generic shardline-job --from-env-file job.env
 #

@@ -80,6 +80,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [`keep` waits for a held snapshot of its step](keep-and-snapshots.md)
 - [Giving a host back to its service agent](service-agent.md)
 - [Preemption under Slurm, and watching snapshots](preemption-and-watching-snapshots.md)
+- [Outliving the scheduler's notice](outliving-the-notice.md)
 - [Saves at exit, and other versions](saves-at-exit.md)
 - [Running in the environments that labs pin](pinned-environments.md)
 - [Staging tensors that wrap others](wrapper-tensors.md)

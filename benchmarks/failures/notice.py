@@ -2,7 +2,7 @@
 
 A pod has torchrun as its first process, and its own network, processes, name and /dev/shm. So all that it has started
 dies with it, and its address then answers nothing. A job has two pods of two ranks, with the Checkpointer's defaults.
-The bucket is MinIO behind a capped link. A download is the same restore after a job that has ended by itself.
+The bucket is MinIO behind a capped link. A restore's time runs from the Checkpointer's constructor on the slowest rank.
 """
 
 import argparse
@@ -10,6 +10,7 @@ import contextlib
 import json
 import os
 import random
+import secrets
 import signal
 import subprocess
 import sys
@@ -27,6 +28,7 @@ sys.path.append(str(Path(__file__).parents[2] / "tests/support"))
 from s3_server import S3Server
 
 _RUN = [sys.executable, "-m", "shardline", "run", "--"]
+_SECRET = ["env", f"SHARDLINE_AGENT_TOKEN={secrets.token_hex(16)}"]
 _HOSTS = "old-0", "old-1", "new-0", "new-1"
 _SKEW_SECONDS = 0.7
 _PATIENCE_SECONDS = 400
@@ -37,23 +39,34 @@ ROWS = {
     "everyone": "Every process does, the agents too.",
     "run": "Both do, under `shardline run`, with unlimited time. Lower --mbit for a commit of minutes.",
     "run-crash": "A worker is killed, under `shardline run`.",
+    "sidecar": "Both do, and then an agent in a second container of each, as in deploy/kubernetes-sidecar.yml.",
     "elastic": "A worker is killed, and torchrun starts all again.",
     "elastic-alone": "The same with one pod.",
-    "download": "The job ends by itself.",
+    "finished": "The job ends by itself.",
 }
 
 
 class Pod:
-    def __init__(self, host: str, command: list[str], folder: Path) -> None:
-        self.output = folder / f"{host}.out"
+    def __init__(self, host: str, command: list[str], folder: Path, name: str = "") -> None:
+        self.output = folder / f"{host}{name}.out"
+        self.sidecar: Pod | None = None
         enter = f"nsenter --net=/run/netns/{host} unshare --pid --uts --kill-child --mount-proc sh -c".split()
         script = f'hostname {host}; mount -t tmpfs none /dev/shm; exec "$@"'
-        with self.output.open("w") as output, (folder / f"{host}.log").open("w") as log:
+        with self.output.open("w") as output, self.output.with_suffix(".log").open("w") as log:
             self.process = subprocess.Popen([*enter, script, "sh", *command], stdout=output, stderr=log)
 
     def said(self, key: str) -> list[dict[str, Any]]:
         lines = (json.loads(each) for each in self.output.read_text().split("\n")[:-1] if each.startswith("{"))
         return [each for each in lines if key in each]
+
+    def has_ended(self) -> bool:
+        """A sidecar is told to stop once the trainer has gone."""
+        if self.process.poll() is None:
+            return False
+        if self.sidecar and self.sidecar.process.poll() is None:
+            self.sidecar.send(signal.SIGTERM, lambda processes: processes[:1])
+            return False
+        return True
 
     def send(self, number: int, chosen: Callable[[list[psutil.Process]], list[psutil.Process]]) -> None:
         for process in chosen(psutil.Process(self.process.pid).children(recursive=True)):
@@ -83,19 +96,25 @@ def job(hosts: tuple[str, ...], network: Network, folder: Path, words: list[str]
         options += " --max-restarts 3" * row.startswith("elastic")
         launcher = [sys.executable, "-m", "torch.distributed.run", *options.split()]
         script = str(Path(__file__).with_name("notice_job.py"))
-        pods.append(Pod(host, [*_RUN * row.startswith("run"), *launcher, script, *words], folder))
+        before = _RUN if row.startswith("run") else [*_SECRET, "SHARDLINE_REQUIRE_SERVICE=1"] * (row == "sidecar")
+        pods.append(Pod(host, [*before, *launcher, script, *words], folder))
+        if row == "sidecar":
+            pods[-1].sidecar = Pod(
+                host, [*_SECRET, *_RUN[:3], "agent", "--stay", "--store", words[1]], folder, "-agent"
+            )
     try:
         yield pods
     finally:
         for host, pod in zip(hosts, pods, strict=True):
             network.unplug(host)
-            pod.process.kill()
-            pod.process.wait()
+            for container in filter(None, (pod, pod.sidecar)):
+                container.process.kill()
+                container.process.wait()
 
 
 def measure(row: str, network: Network, folder: Path, words: list[str], grace: float) -> dict[str, Any]:
     hosts = _HOSTS[: 1 if row == "elastic-alone" else 2]
-    with job(hosts, network, folder, [*words, *["8"] * (row == "download")], row) as pods:
+    with job(hosts, network, folder, [*words, *["8"] * (row == "finished")], row) as pods:
         until(lambda: any(each["step"] >= 8 for each in pods[0].said("step")))
         time.sleep(random.random())
         if row in ("first", "second"):
@@ -104,20 +123,21 @@ def measure(row: str, network: Network, folder: Path, words: list[str], grace: f
         ended, began = pods[:1] if row in ("first", "second") else pods, time.time()
         if row in ("run-crash", "elastic", "elastic-alone"):
             pods[-1].send(signal.SIGKILL, a_worker)
-        elif row != "download":
+        elif row != "finished":
             for pod in ended:
                 pod.send(signal.SIGTERM, lambda processes: processes if row == "everyone" else processes[:1])
                 time.sleep(_SKEW_SECONDS * (pod is not ended[-1]))
         if row.startswith("elastic"):
             until(lambda: all(len(pod.said("resumed")) >= 4 for pod in pods))
             resumed = [each for pod in pods for each in pod.said("resumed")[2:4]]
-            steps = [each["step"] for pod in pods for each in pod.said("step") if each["at"] < resumed[0]["at"] - 1]
+            restarted = min(each["at"] for each in resumed)
+            steps = [each["step"] for pod in pods for each in pod.said("step") if each["at"] < restarted]
             return compare(steps, resumed) | {"from_the_crash_seconds": max(each["at"] for each in resumed) - began}
-        is_limited = not row.startswith(("run", "download"))
-        until(lambda: all(p.process.poll() is not None for p in ended) or (is_limited and time.time() > began + grace))
+        is_limited = not row.startswith(("run", "finished"))
+        until(lambda: sum(map(Pod.has_ended, ended)) == len(ended) or (is_limited and time.time() > began + grace))
         ending_seconds = time.time() - began
     steps = [each["step"] for pod in pods for each in pod.said("step")]
-    with job(_HOSTS[2:], network, folder, [*words, "0"]) as pods:
+    with job(_HOSTS[2:], network, folder, words) as pods:
         until(lambda: all(len(pod.said("resumed")) == 2 for pod in pods))
         return compare(steps, [each for pod in pods for each in pod.said("resumed")]) | {
             "ending_seconds": ending_seconds
@@ -138,6 +158,7 @@ def main() -> None:
     )
     parser.add_argument("--rows", nargs="+", choices=ROWS, default=list(ROWS))
     parser.add_argument("--stores", nargs="+", choices=("folder", "bucket"), default=["folder", "bucket"])
+    parser.add_argument("--trainer", choices=("loop", "lightning", "transformers", "transformers-jit"), default="loop")
     parser.add_argument("--megabytes", default="100")
     parser.add_argument("--mbit", type=float, default=200, help="The bucket's link.")
     parser.add_argument("--step-seconds", default="0.5")
@@ -165,7 +186,13 @@ def main() -> None:
                 (folder := root / f"{kind}-{row}").mkdir(parents=True)
                 os.environ["SHARDLINE_LOG_DIR"] = str(folder)
                 store = server.new_address() if kind == "bucket" else str(folder / "store")
-                figures = measure(row, network, folder, [store, options.megabytes, options.step_seconds], options.grace)
+                figures = measure(
+                    row,
+                    network,
+                    folder,
+                    [options.trainer, store, options.megabytes, options.step_seconds],
+                    options.grace,
+                )
                 rounded = {name: round(value, 2) for name, value in figures.items()}
                 print(json.dumps({"store": kind, "row": row} | rounded), flush=True)
 

@@ -39,7 +39,7 @@ def is_training() -> bool:
     for path in Path("/proc").glob("[0-9]*/cmdline"):
         with contextlib.suppress(OSError):
             words = path.read_bytes().split(b"\0")
-            if b"python" in words[0] and b"examples/train.py" in words:
+            if b"python" in words[0] and b"examples/train.py" in words and b"run" not in words:
                 return True
     return False
 
@@ -60,7 +60,7 @@ class SlurmJob:
         return [int(step) for step in re.findall(r"^step (\d+):", self.output.read_text(), re.MULTILINE)]
 
 
-@pytest.fixture(params=["service", "job"])
+@pytest.fixture(params=["service", "workers"])
 def agents(request: pytest.FixtureRequest, cluster: Cluster) -> Iterator[str]:
     with contextlib.ExitStack() as services:
         for node in NODES if request.param == "service" else ():
@@ -74,7 +74,8 @@ def training(cluster: Cluster, agents: str, folder: Path) -> Iterator[SlurmJob]:
     settings, output = folder / "job.env", folder / "job.out"
     settings.write_text(
         f"SHARDLINE_STORE={cluster.store}\nPATH={Path(sys.executable).parent}:$PATH\n"
-        f"AGENTS={agents}\nRANKS_PER_NODE=1\nGLOO_SOCKET_IFNAME=lo\nOMP_NUM_THREADS=1\n"
+        f"SHARDLINE_REQUIRE_SERVICE={int(agents == 'service')}\n"
+        "RANKS_PER_NODE=1\nGLOO_SOCKET_IFNAME=lo\nOMP_NUM_THREADS=1\n"
     )
     options = "--parsable", "--nodes=2", "--time=10", f"--output={output}", f"--export=ALL,JOB_ENV={settings}"
     job = SlurmJob(cluster, slurm("sbatch", *options, "deploy/slurm.sbatch", "--steps", "1000000"), output)
@@ -122,10 +123,11 @@ def test_agents_that_get_sigterm_commit_the_newest_held_snapshot_first(
     nodes = before_nodes(cluster)
     with training(cluster, agents, tmp_path) as job:
         with holding(nodes, PUT):
-            for node in NODES:
-                os.kill(cluster.agent(node), signal.SIGTERM)
+            stopped = {node: cluster.agent(node) for node in NODES}
+            for agent in stopped.values():
+                os.kill(agent, signal.SIGTERM)
             time.sleep(SLOW_COMMIT_SECONDS)
             held = job.held_step()
             assert held >= 5 and cluster.steps(RUN) == []
-        eventually(lambda: not any(agent_pid(cluster.store, node) for node in NODES))
+        eventually(lambda: all(agent_pid(cluster.store, node) != agent for node, agent in stopped.items()))
         assert max(cluster.steps(RUN), default=0) >= held

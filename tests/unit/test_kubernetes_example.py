@@ -16,3 +16,11 @@ def test_that_priority_is_the_daemon_set_s_and_not_the_trainers() -> None:
     documents = (Path(__file__).parents[2] / "deploy" / "kubernetes.yml").read_text().split("\n---\n")
     preferred = [each for each in documents if re.search(r"^ +priorityClassName: ", each, re.MULTILINE)]
     assert [re.findall(r"^kind: (\S+)", each, re.MULTILINE) for each in preferred] == [["DaemonSet"]]
+
+
+def test_the_sidecar_s_job_needs_no_privileges_and_gives_the_agent_time() -> None:
+    text = (Path(__file__).parents[2] / "deploy" / "kubernetes-sidecar.yml").read_text()
+    assert re.findall(r"^kind: (\S+)", text, re.MULTILINE) == ["Service", "Job"]
+    assert not re.search("hostPath|hostNetwork|hostPID|hostIPC|privileged|priorityClassName", text)
+    assert re.search(r"initContainers:\n +- name: agent\n +restartPolicy: Always", text)
+    assert int(re.findall(r"terminationGracePeriodSeconds: (\d+)", text)[0]) > 600

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from shardline.coordinator.run.coordinator import RunCoordinator
+from shardline.hosting.follower import _HAIL_SECONDS
 from shardline.hosting.seats import unpack_seat
 from simulation.faults import slow_down
 from simulation.objects import FakeObjects, Weather
@@ -183,3 +184,18 @@ def test_a_held_snapshot_is_not_given_up_while_the_storage_keeps_a_host_from_fin
         assert story.restored(new) == [3]
 
     tell(script, hosts=4)
+
+
+@pytest.mark.parametrize(("has_ended", "hails"), [(True, 1), (False, 2)])
+def test_a_lost_coordinator_gets_a_second_hail_only_if_its_job_may_be_running(has_ended, hails):
+    async def script(story):
+        cluster, (old, new) = story.cluster, story.cluster.training_hosts
+        job = story.job(*saving(1 if has_ended else 9, 5), hosts=[old])
+        await story.until(lambda: job.outcomes and story.entry.run.launches[0].has_ended == has_ended, 30, "the job")
+        cluster.power_off(old)
+        began = cluster.loop.now
+        story.job(Action("restore"), hosts=[new])
+        await story.until(lambda: story.entry.term == 2, 30, "the takeover")
+        assert (cluster.loop.now - began) // _HAIL_SECONDS == hails
+
+    tell(script)
