@@ -27,6 +27,8 @@ if how == "ignores":
 with Checkpointer(store, "run", rank=rank, world_size=size, launch="first", host=host, **options) as ckpt:
     if how == "handler for a while":
         signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, own_handler))
+    if how == "handler hangs":
+        signal.signal(signal.SIGTERM, lambda *_: time.sleep(1000))
     if how == "handler after":
         assert signal.signal(signal.SIGTERM, own_handler) == signal.SIG_DFL
     for step in 1, 2, 3:

@@ -1,6 +1,7 @@
 """`shardline run`"""
 
 import contextlib
+import itertools
 import os
 import resource
 import signal
@@ -14,7 +15,7 @@ from typing import Annotated, NoReturn
 import typer
 
 from shardline import linux
-from shardline.runtime.supervisor import SUPERVISOR_VARIABLE, name_process
+from shardline.runtime.supervisor import END_IS_NEAR, SUPERVISOR_VARIABLE, name_process
 
 _TAKEN = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
 """The others stop this process beside its command, as a shell expects."""
@@ -38,6 +39,8 @@ def run(command: Annotated[list[str], typer.Argument(help="A launcher such as to
         has_it_too = heard.si_signo in _OF_THE_TERMINAL and heard.si_code == _SENT_BY_THE_KERNEL
         if heard.si_signo != signal.SIGCHLD and not has_it_too:
             os.kill(child.pid, heard.si_signo)
+        if heard.si_signo == signal.SIGTERM:  # The job's own handler may hang until the scheduler kills everything.
+            _tell_agents(END_IS_NEAR)
     _stop_agents()
     _exit_like(ended[child.pid])
 
@@ -63,12 +66,16 @@ def _reap() -> dict[int, int]:
 
 def _stop_agents() -> None:
     """Each exits once nothing would be lost. Ctrl-C leaves them to it."""
-    agents = set(filter(_is_own_agent, (int(each.name) for each in Path("/proc").glob("[0-9]*"))))
-    for agent in agents:
-        os.kill(agent, signal.SIGTERM)
-        os.kill(agent, signal.SIGCONT)
+    agents = _tell_agents(signal.SIGTERM, signal.SIGCONT)
     while agents and signal.sigwaitinfo(_TAKEN).si_signo != signal.SIGINT:
         agents -= _reap().keys()
+
+
+def _tell_agents(*signals: int) -> set[int]:
+    agents = set(filter(_is_own_agent, (int(each.name) for each in Path("/proc").glob("[0-9]*"))))
+    for agent, number in itertools.product(agents, signals):
+        os.kill(agent, number)
+    return agents
 
 
 def _is_own_agent(pid: int) -> bool:

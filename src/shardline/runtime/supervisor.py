@@ -1,9 +1,12 @@
 """How an agent knows that `shardline run` will wait for it. That adopts the orphans of its command, as agents are."""
 
 import os
+import signal
 import socket
 
 SUPERVISOR_VARIABLE = "SHARDLINE_SUPERVISOR"
+END_IS_NEAR = signal.SIGURG
+"""Tells an agent that its job has had SIGTERM. One that is still starting ignores it."""
 
 
 def name_process(pid: int) -> str:

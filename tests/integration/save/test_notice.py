@@ -174,6 +174,17 @@ def test_run_outlives_its_command_until_the_commit(cluster, uploads_held, how, s
         assert cluster.steps("run") == [3]
 
 
+def test_run_has_the_snapshot_committed_while_the_program_s_handler_hangs(hosted_folder):
+    with job(hosted_folder, how="handler hangs", before=RUN) as (run,):
+        worker = only_child(run)
+        try:
+            run.terminate()
+            eventually(lambda: hosted_folder.steps("run") == [3], AT_ONCE)  # a job that hangs gets that after 30 s
+        finally:
+            os.kill(worker, signal.SIGKILL)
+        assert run.wait(PATIENCE) == -signal.SIGKILL
+
+
 def test_run_waits_no_longer_than_the_save_deadline(cluster, uploads_held):
     with job(cluster, before=RUN, OPTIONS='{"save_deadline": 8}') as (run,):
         tell_to_exit(run, 3)

@@ -1,0 +1,3 @@
+# Outliving the scheduler's notice
+
+Being measured.
