@@ -116,7 +116,7 @@ BENCHMARKS = {
     ),
     "data_path_bbr": Benchmark(
         "speed.data_path --dir /dev/shm --congestion bbr --way raw --way peer"
-        " && python -m benchmarks.speed.data_path --dir /dev/shm --congestion bbr --way peer --tls",
+        " && python -m benchmarks.speed.data_path --dir /dev/shm --congestion bbr --way peer --no-tls",
         Goal("A restore from a peer, of raw TCP with BBR", _PEER_OF_RAW, least=0.8),
         Goal("... with TLS, of the rate without", growth(field("GB/s", way="peer")), least=0.7),
     ),

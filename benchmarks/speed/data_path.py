@@ -1,6 +1,6 @@
 """What a byte costs on each of its ways, beside raw TCP in the same run.
 
-    python -m benchmarks.speed.data_path --gib 8 [--congestion cubic] [--tls] [--way peer]
+    python -m benchmarks.speed.data_path --gib 8 [--congestion cubic] [--no-tls] [--way peer]
 
 One host of eight workers saves a tensor. It is restored on that host (own), on another from the first one's memory
 (peer), and there again from the nodes. All processes are real, and every byte is checked. Raw TCP has as many streams
@@ -126,7 +126,7 @@ def main(
     repeats: Annotated[int, typer.Option(min=2)] = 6,
     parent: Annotated[Path | None, typer.Option("--dir", help="Where the store's temporary folder goes.")] = None,
     congestion: Annotated[str, typer.Option(help="TCP's congestion control, if not the machine's own.")] = "",
-    tls: bool = False,
+    tls: bool = True,
 ) -> None:
     def measure(way: Way, roles: Roles, job: Callable[[], object], order: Order = lambda _: None) -> None:
         rates, costs, gb = [], [], (mib << 20) / 1e9

@@ -1,10 +1,9 @@
-"""What the tests of security share: a store's ports, a request of every type, and frames made by hand."""
+"""What the tests of security share: a store's ports, and a request of every type."""
 
 import asyncio
 import contextlib
 import os
 import socket
-import struct
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, get_args
@@ -12,13 +11,14 @@ from typing import Any, get_args
 import msgspec
 from harness import PATIENCE, Cluster
 from msgspec import inspect
+from secured import Secured
 
 from shardline.agent import server as agent
 from shardline.coordinator import server as coordinator
 from shardline.node import server as node
 from shardline.protocol.messages import Message
 from shardline.rpc.auth.handshake import greet_server
-from shardline.rpc.auth.tags import Tagger
+from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 
@@ -27,7 +27,6 @@ REQUESTS = {
     "coordinator": get_args(coordinator.Request),
     "agent": get_args(agent.Request),
 }
-GREETING_BYTES, PROOF_BYTES = 27, 32
 
 
 def listeners(pid: int) -> list[tuple[str, int]]:
@@ -62,36 +61,18 @@ def call(port: int, token: str, request: Message, reply_type: Any = Message, **o
     return asyncio.run(run())
 
 
-class Authenticated(socket.socket):
-    tagger: Tagger
-
-    def frame(self, body: bytes, size: int | None = None, payload_size: int = 0) -> bytes:
-        """Return the next frame of this connection, with the right tags."""
-        return frame(body, size, payload_size, self.tagger)
-
-
 @contextlib.contextmanager
-def authenticated(port: int, token: str) -> Iterator[Authenticated]:
-    async def greet(sock: socket.socket) -> Tagger:
-        with contextlib.closing(Connection(sock, PATIENCE)) as connection:
-            await greet_server(connection, token, None, "the server")
-            return connection._sent
+def authenticated(port: int, token: str) -> Iterator[Secured]:
+    async def greet(sock: socket.socket) -> Secured:
+        await greet_server(connection := Connection(sock, PATIENCE), token, tls_from_environment(), "the server")
+        connection._stop_listening()
+        return Secured(connection._stream)
 
-    with Authenticated() as sock:
-        sock.connect(("127.0.0.1", port))
-        sock.tagger = asyncio.run(greet(sock.dup()))
-        sock.settimeout(PATIENCE)
-        yield sock
+    with socket.create_connection(("127.0.0.1", port)) as sock:
+        yield asyncio.run(greet(sock))
 
 
-def frame(body: bytes, size: int | None = None, payload_size: int = 0, tagger: Tagger | None = None) -> bytes:
-    """Without a `tagger`, the tags are those of the first frame on a connection that has had no handshake."""
-    tag = (tagger or Tagger(bytes(32))).tag
-    header = struct.pack("<IQ", len(body) if size is None else size, payload_size)
-    return header + tag(header) + body + tag(body)
-
-
-def everything_from(sock: socket.socket) -> bytes:
+def everything_from(sock: socket.socket | Secured) -> bytes:
     """Say that we have no more to say, and listen until the server hangs up."""
     heard = b""
     with contextlib.suppress(OSError):

@@ -1,6 +1,7 @@
 """A loopback proxy that holds a message back, loses a reply or crawls, so that a test decides what happens first.
 
-Messages are known by a word in them: ours begin with the name of their class, and etcd's with their URL.
+Messages are known by a word in them: ours begin with the name of their class, and etcd's with their URL. To read
+ours, a proxy needs the operator's token, with which it ends TLS on both sides.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import pytest
 from harness import PATIENCE, Cluster, eventually
+from secured import Middle
 
 from shardline.admin.client import Admin
 from shardline.protocol.operator_api import Recover, Recovered
@@ -33,7 +35,7 @@ class Hold:
 
 
 class Proxy:
-    def __init__(self, port: int) -> None:
+    def __init__(self, port: int, token: str = "") -> None:
         self.hold: Hold | None = None
         self.loses_reply_to: bytes | None = None
         """Reset once the server has answered such a request, and the answer has been thrown away."""
@@ -43,7 +45,7 @@ class Proxy:
         """Before each reply."""
         self.seconds_per_write: Callable[[], float] = lambda: 0.0
         """Each of etcd's transactions takes this much longer: half on its way there, and half on its way back."""
-        self._port = port
+        self._port, self._token = port, token
         self._lock = threading.Lock()
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
@@ -60,6 +62,8 @@ class Proxy:
 
     def _serve(self, client: socket.socket) -> None:
         with contextlib.suppress(OSError), client, socket.create_connection(("127.0.0.1", self._port)) as server:
+            if self._token:
+                client, server = Middle(client, server, seconds=None).join_as_operator(self._token)
             is_doomed = threading.Event()
             replies = threading.Thread(target=self._pass_replies, args=[server, client, is_doomed], daemon=True)
             replies.start()
@@ -146,11 +150,11 @@ def tap(monkeypatch: pytest.MonkeyPatch) -> list[bytes]:
     return seen
 
 
-def before_nodes(cluster: Cluster) -> list[Proxy]:
+def before_nodes(cluster: Cluster, can_read: bool = True) -> list[Proxy]:
     """Start the nodes again, each behind a proxy."""
     proxies = []
     for node in cluster.processes("node"):
-        proxies.append(cluster.closing(Proxy(node.port)))
+        proxies.append(cluster.closing(Proxy(node.port, cluster.token if can_read else "")))
         node.argv += ["--advertise", proxies[-1].address]
         cluster.restart(node.name)
 

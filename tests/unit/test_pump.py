@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import random
 import socket
 import threading
@@ -12,9 +13,9 @@ import pytest
 
 from shardline.format.segments import ArrivingBlocks, Segment, checksum_blocks, spans_of
 from shardline.limits import BULK_BYTES
-from shardline.protocol.messages import Done
+from shardline.protocol.messages import Done, Failure
 from shardline.rpc import pump
-from shardline.rpc.auth.tags import Tagger
+from shardline.rpc.auth.tls import Tls
 from shardline.rpc.connection import Connection
 from shardline.runtime import tasks
 from shardline.runtime.threads import ThreadPool
@@ -33,12 +34,22 @@ def connected():
         yield near, far
 
 
-async def carry(parts, into, on_arrival=None):
+async def secure(near, far, is_clear=False):
+    async def greet(end, is_server):
+        await end.start_tls(Tls(None, False).context(is_server), is_server)
+        await end.write(b"")
+        end.has_clear_payloads = is_clear
+
+    await asyncio.gather(greet(near, False), greet(far, True))
+
+
+async def carry(parts, into, on_arrival=None, is_clear=False):
     async def receive():
         await far.receive(DECODER)
         await far.receive_payload(into, on_arrival)
 
     with connected() as (near, far):
+        await secure(near, far, is_clear)
         await asyncio.gather(near.send(Done(), *parts), receive())
         await near.send(Done())
         assert await far.receive(DECODER) == Done()
@@ -46,26 +57,48 @@ async def carry(parts, into, on_arrival=None):
 
 @pytest.mark.parametrize("size", [1, SLICE, BULK_BYTES - 1, BULK_BYTES, LARGE])
 @pytest.mark.parametrize("cuts", [0, 5, 5000])
-def test_a_payload_in_any_parts_arrives_and_has_its_checksums_taken(size, cuts):
+@pytest.mark.parametrize("is_clear", [False, True])
+def test_a_payload_in_any_parts_arrives_and_has_its_checksums_taken(size, cuts, is_clear):
     draw, segment = random.Random(size), Segment(0, size, 1, 0, seal=7)
     data, into = memoryview(draw.randbytes(size)), memoryview(bytearray(size))
     arriving = ArrivingBlocks(segment, segment.blocks, into)
     edges = sorted([0, size, *(draw.randint(0, size) for _ in range(cuts))])
-    asyncio.run(carry([data[start:stop] for start, stop in pairwise(edges)], into, arriving.advance))
+    asyncio.run(carry([data[start:stop] for start, stop in pairwise(edges)], into, arriving.advance, is_clear))
     assert bytes(into) == bytes(data)
     into[:] = bytes(size)  # So the checksums can only be those that were taken on the way.
     assert arriving.checksums() == checksum_blocks(7, 0, spans_of(data)).tobytes()
 
 
-@pytest.mark.parametrize("place", [0, SLICE, LARGE - 1, LARGE])
-def test_a_bit_that_is_changed_in_any_slice_or_in_the_tag_is_noticed(place):
+@pytest.mark.parametrize("place", [5, SLICE, LARGE, -1])
+def test_a_bit_that_is_changed_in_any_slice_is_noticed(place):
     async def main():
         with connected() as (near, far):
-            (wire := bytearray(LARGE) + Tagger(bytes(32)).tag(bytes(LARGE)))[place] ^= 1
-            writing, far.unread = asyncio.create_task(near.write(memoryview(wire))), LARGE
-            with pytest.raises(ConnectionError, match="damaged or forged"):
+            await secure(near, far)
+            near._stream.send(bytes(LARGE), has_more=True)
+            link, far.unread = near._stream._link, LARGE
+            (ctypes.c_uint8 * link.filled).from_address(link.buffers[2])[place] ^= 1
+            writing = asyncio.create_task(near.write(b""))
+            with pytest.raises(ConnectionError, match="TLS: .*decrypt"):
                 await far.receive_payload(memoryview(bytearray(LARGE)))
-            await writing
+            await tasks.cancel_all([writing])
+
+    asyncio.run(main())
+
+
+def test_a_message_whose_sending_is_cancelled_still_arrives_whole():
+    """A keepalive may be cancelled while the socket is full."""
+
+    async def main():
+        with connected() as (near, far):
+            await secure(near, far)
+            count, message = 0, Failure("", "x" * 100_000)
+            while not near._stream.has_unsent:
+                sending, count = asyncio.create_task(near.send(message)), count + 1
+                await asyncio.sleep(0)
+            await tasks.cancel_all([sending])
+            sending = asyncio.create_task(near.send(Done()))
+            assert [await far.receive(msgspec.msgpack.Decoder(Failure)) for _ in range(count)] == [message] * count
+            assert await far.receive(DECODER) == Done()
 
     asyncio.run(main())
 

@@ -1,205 +1,123 @@
-"""TLS 1.3 between two ends that both show a certificate, through the public C interface of OpenSSL 3.
+"""TLS 1.3 from the OpenSSL that `cryptography` brings, so it does not matter how Python itself was built.
 
-Python's `ssl` module moves one record of 16 KiB in each call, which holds a process to what one core can encrypt.
+Python's `ssl` module moves one record of 16 KiB in each call, which holds a process to what one core can encrypt. The
+OpenSSL of many systems is also four times as slow. pyOpenSSL rests on the same bindings, and on each call made here.
+journal/encrypted-by-default.md has the figures.
 """
 
 import ctypes
 import os
-import ssl
-import threading
-import weakref
-from collections.abc import Callable
-from ctypes import byref, c_char_p, c_int, c_long, c_size_t, c_uint64, c_ulong, c_void_p
-from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
-from shardline.native.library import kernels, pointer_to
+from cryptography.hazmat.bindings._rust import _openssl
 
-_SET_MODE, _SET_CHAIN_BYTES_MAX, _CLEAR_MODE, _SET_LOWEST_VERSION = 33, 51, 78, 123
-_SET_GROUPS, _GROUPS = 92, (b"X25519:P-256", b"P-256")  # In FIPS mode, OpenSSL may lack the first.
-_CHAIN_BYTES_MAX = 32 << 10  # OpenSSL takes memory for the size that a stranger claims for its certificates.
-_READING_CLIENT_HELLO = b"TRCH"
-_PARTIAL_WRITES, _MOVING_WRITE_BUFFER, _AUTO_RETRY, _RELEASE_IDLE_BUFFERS = 0x1, 0x2, 0x4, 0x10
-_IGNORE_UNEXPECTED_EOF = 0x80
-_SECURITY_LEVEL_MIN = 2  # It refuses RSA keys below 2,048 bits, which OpenSSL 3.0 allows by default.
-_VERIFY_PEER, _REQUIRE_CERTIFICATE = 0x1, 0x2
-_PEM = 1
-_CALL_BYTES_MAX = 1 << 30
-_NO_PASSWORD = c_char_p(b"")
+from shardline.native.library import kernels
 
-_SIGNATURES: dict[str, tuple[Any, ...]] = {  # the result, and then the arguments
-    "ERR_clear_error": (None,),
-    "ERR_get_error": (c_ulong,),
-    "ERR_reason_error_string": (c_char_p, c_ulong),
-    "SSL_CTX_ctrl": (c_long, c_void_p, c_int, c_long, c_void_p),
-    "SSL_CTX_get_security_level": (c_int, c_void_p),
-    "SSL_CTX_load_verify_file": (c_int, c_void_p, c_char_p),
-    "SSL_CTX_new": (c_void_p, c_void_p),
-    "SSL_CTX_set_default_passwd_cb_userdata": (None, c_void_p, c_char_p),
-    "SSL_CTX_set_num_tickets": (c_int, c_void_p, c_size_t),
-    "SSL_CTX_set_options": (c_uint64, c_void_p, c_uint64),
-    "SSL_CTX_set_security_level": (None, c_void_p, c_int),
-    "SSL_CTX_set_verify": (None, c_void_p, c_int, c_void_p),
-    "SSL_CTX_use_PrivateKey_file": (c_int, c_void_p, c_char_p, c_int),
-    "SSL_CTX_use_certificate_chain_file": (c_int, c_void_p, c_char_p),
-    "SSL_CTX_check_private_key": (c_int, c_void_p),
-    "SSL_do_handshake": (c_int, c_void_p),
-    "SSL_free": (None, c_void_p),
-    "SSL_get0_peer_certificate": (c_void_p, c_void_p),
-    "SSL_get_error": (c_int, c_void_p, c_int),
-    "SSL_get_verify_result": (c_long, c_void_p),
-    "SSL_has_pending": (c_int, c_void_p),
-    "SSL_new": (c_void_p, c_void_p),
-    "SSL_set_accept_state": (None, c_void_p),
-    "SSL_set_connect_state": (None, c_void_p),
-    "SSL_set_fd": (c_int, c_void_p, c_int),
-    "SSL_state_string": (c_char_p, c_void_p),
-    "TLS_method": (c_void_p,),
-    "X509_verify_cert_error_string": (c_char_p, c_long),
-    "i2d_X509": (c_int, c_void_p, c_void_p),
-}
-
-
-Mover = Callable[[int, Any, Any], object]
-"""A function of pump.c that lacks only its first arguments: the socket, the session and the place for an error."""
+_ffi: Any = _openssl.ffi
+_lib: Any = _openssl.lib
+_FOR_THE_PUMP = (
+    *("SSL_do_handshake", "SSL_get_error", "SSL_pending", "SSL_read", "SSL_set_bio", "SSL_write"),
+    *("BIO_get_mem_data", "BIO_new_mem_buf", "BIO_read", "BIO_set_mem_eof_return", "ERR_clear_error"),
+)
+_CIPHERS = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384"
+_GROUPS = b"X25519:P-256", b"P-256"  # In FIPS mode, OpenSSL may lack the first.
+_SECURITY_LEVEL = b"DEFAULT@SECLEVEL=2"  # It refuses RSA keys below 2,048 bits, which OpenSSL 3.0 allows by default.
+_EXPORTER_LABEL, _BINDING_BYTES = b"EXPORTER-Channel-Binding", 32  # RFC 9266
+_REFUSALS = "certificate", "unknown ca", "decrypt error"
+"""Damage on the way gives none of these reasons."""
 
 
 class CertificateRefusedError(ConnectionError):
     """One end does not trust the other's certificate."""
 
 
-@cache
-def _library() -> ctypes.CDLL:
-    library = ctypes.CDLL("libssl.so.3", use_errno=True)
-    for name, (result, *arguments) in _SIGNATURES.items():
-        function = getattr(library, name)
-        function.restype, function.argtypes = result, arguments
-    return library
-
-
 class Context:
-    """An end's certificate and key, and the authority that it trusts. It lasts as long as the process."""
+    """What an end shows and what it demands. It lasts as long as the process."""
 
-    def __init__(self, authority: Path, certificate: Path, key: Path) -> None:
-        library = _library()
-        library.ERR_clear_error()
-        self.handle = handle = _require(library.SSL_CTX_new(library.TLS_method()))
-        _require(library.SSL_CTX_ctrl(handle, _SET_LOWEST_VERSION, ssl.TLSVersion.TLSv1_3, None))
-        library.SSL_CTX_set_security_level(handle, max(library.SSL_CTX_get_security_level(handle), _SECURITY_LEVEL_MIN))
-        library.SSL_CTX_ctrl(handle, _SET_CHAIN_BYTES_MAX, _CHAIN_BYTES_MAX, None)
-        # A stranger chooses among these, before it shows a certificate. A large one would hold up the event loop.
-        _require(any(library.SSL_CTX_ctrl(handle, _SET_GROUPS, 0, groups) for groups in _GROUPS))
-        library.SSL_CTX_set_verify(handle, _VERIFY_PEER | _REQUIRE_CERTIFICATE, None)
-        library.SSL_CTX_ctrl(handle, _SET_MODE, _PARTIAL_WRITES | _MOVING_WRITE_BUFFER | _RELEASE_IDLE_BUFFERS, None)
-        # A peer that sent only key updates would otherwise keep one read, and so the event loop, busy for ever.
-        library.SSL_CTX_ctrl(handle, _CLEAR_MODE, _AUTO_RETRY, None)
-        # OpenSSL would otherwise answer a peer's close with an alert, and a request that has waited for long would look
-        # fresh to `idle_seconds`. Each frame states its size, so a cut is noticed anyway.
-        library.SSL_CTX_set_options(handle, _IGNORE_UNEXPECTED_EOF)
-        # A ticket that came unasked would make an idle connection look closed.
-        library.SSL_CTX_set_num_tickets(handle, 0)
-        library.SSL_CTX_set_default_passwd_cb_userdata(handle, _NO_PASSWORD)  # OpenSSL would otherwise prompt for one.
-        _require(library.SSL_CTX_load_verify_file(handle, bytes(authority)))
-        _require(library.SSL_CTX_use_certificate_chain_file(handle, bytes(certificate)))
-        _require(library.SSL_CTX_use_PrivateKey_file(handle, bytes(key), _PEM))
-        _require(library.SSL_CTX_check_private_key(handle))
+    def __init__(self) -> None:
+        _lib.ERR_clear_error()
+        self.handle = handle = _require(_lib.SSL_CTX_new(_lib.TLS_method()))
+        _require(_lib.SSL_CTX_set_min_proto_version(handle, _lib.TLS1_3_VERSION))
+        _require(_lib.SSL_CTX_set_cipher_list(handle, _SECURITY_LEVEL))
+        _require(_lib.SSL_CTX_set_ciphersuites(handle, _CIPHERS))
+        # A stranger chooses among these. A large one would hold up the event loop.
+        _require(any(_lib.SSL_CTX_set1_curves_list(handle, groups) for groups in _GROUPS))
+        _lib.SSL_CTX_set_mode(handle, _lib.SSL_MODE_RELEASE_BUFFERS)
+        _lib.SSL_CTX_set_options(handle, _lib.SSL_OP_NO_TICKET)  # No session is ever resumed.
+        _lib.SSL_CTX_set_session_cache_mode(handle, _lib.SSL_SESS_CACHE_OFF)
+
+    def show(self, certificate: bytes, key: bytes) -> None:
+        """Both are in DER."""
+        parsed = _ffi.gc(_require(_lib.d2i_X509_bio(_reading(certificate), _ffi.NULL)), _lib.X509_free)
+        _require(_lib.SSL_CTX_use_certificate(self.handle, parsed))
+        self._use_key(_lib.d2i_PrivateKey_bio(_reading(key), _ffi.NULL))
+
+    def show_and_demand(self, authority: Path, certificate: Path, key: Path) -> None:
+        _lib.SSL_CTX_set_verify(self.handle, _lib.SSL_VERIFY_PEER | _lib.SSL_VERIFY_FAIL_IF_NO_PEER_CERT, _ffi.NULL)
+        _require(_lib.SSL_CTX_load_verify_locations(self.handle, bytes(authority), _ffi.NULL))
+        _require(_lib.SSL_CTX_use_certificate_chain_file(self.handle, bytes(certificate)))
+        text, no_password = key.read_bytes(), _ffi.new("char[]", b"")  # OpenSSL would otherwise prompt for one.
+        self._use_key(_lib.PEM_read_bio_PrivateKey(_reading(text), _ffi.NULL, _ffi.NULL, no_password))
+
+    def _use_key(self, key: Any) -> None:
+        key = _ffi.gc(_require(key), _lib.EVP_PKEY_free)
+        _require(_lib.SSL_CTX_use_PrivateKey(self.handle, key))
+        _require(_lib.SSL_CTX_check_private_key(self.handle))
 
 
 class Session:
-    """One connection, over a socket that does not block. The caller keeps the socket open.
+    """One end of one connection. It reads and writes memory, and native/pump.c makes it do so."""
 
-    A call that can do nothing yet raises BlockingIOError. After any other OSError, every call raises that again.
-    """
+    def __init__(self, context: Context, is_server: bool) -> None:
+        self._handle = _ffi.gc(_require(_lib.SSL_new(context.handle)), _lib.SSL_free)
+        arrived, sealed = (_require(_lib.BIO_new(_lib.BIO_s_mem())) for _ in range(2))
+        _lib.SSL_set_bio(self._handle, arrived, sealed)
+        (_lib.SSL_set_accept_state if is_server else _lib.SSL_set_connect_state)(self._handle)
+        self.addresses = tuple(map(_address_of, (self._handle, arrived, sealed)))
 
-    def __init__(self, context: Context, socket: int, is_server: bool) -> None:
-        self._library, self._socket = _library(), socket
-        self._handle = _require(self._library.SSL_new(context.handle))
-        weakref.finalize(self, self._library.SSL_free, self._handle).atexit = False
-        _require(self._library.SSL_set_fd(self._handle, socket))
-        (self._library.SSL_set_accept_state if is_server else self._library.SSL_set_connect_state)(self._handle)
-        self._for_reading, self._for_writing = (
-            (c_void_p * 3)(*(ctypes.cast(each, c_void_p) for each in (move, self._library.SSL_get_error, self._handle)))
-            for move in (self._library.SSL_read, self._library.SSL_write)
-        )
-        self._failure: Callable[[], OSError] | None = None
-        """Makes the error anew. A stored error would form a cycle with its traceback, and keep the caller's buffer."""
-        self._lock = threading.Lock()
-        """Two threads in one session would corrupt its memory."""
-        self.wants_to_write = False
-        """Whether the last BlockingIOError was for lack of room to send."""
-        self.has_pending = False
-        """Whether OpenSSL holds bytes that it has taken from the socket, so that polling the socket would miss them."""
+    def binding(self) -> bytes:
+        """Return a secret that the two ends of this session share, and that no other session can be made to have."""
+        secret, label = _ffi.new("unsigned char[]", _BINDING_BYTES), _EXPORTER_LABEL
+        arguments = secret, _BINDING_BYTES, label, len(label), _ffi.NULL, 0, 0
+        _require(_lib.SSL_export_keying_material(self._handle, *arguments) == 1)
+        return bytes(secret)
 
-    def shake_hands(self) -> bytes:
-        """Return the peer's certificate."""
-        library = self._library
-        library.ERR_clear_error()
-        if (result := library.SSL_do_handshake(self._handle)) != 1:
-            code = library.SSL_get_error(self._handle, result)
-            # OpenSSL has by now taken memory for the size that the ClientHello claims. An honest one fills one record.
-            if code == ssl.SSL_ERROR_WANT_READ and library.SSL_state_string(self._handle) == _READING_CLIENT_HELLO:
-                raise ConnectionResetError("a ClientHello does not end with its record")
-            raise self._error_for(code)
-        self.has_pending = bool(library.SSL_has_pending(self._handle))
-        certificate = _require(library.SSL_get0_peer_certificate(self._handle))
-        encoded = ctypes.create_string_buffer(library.i2d_X509(certificate, None))
-        library.i2d_X509(certificate, byref(c_void_p(ctypes.addressof(encoded))))
-        return encoded.raw
+    def is_within_client_hello(self) -> bool:
+        return bool(_ffi.string(_lib.SSL_state_string_long(self._handle)).endswith(b"read client hello"))
 
-    def read(self, into: memoryview) -> int:
-        if into.readonly:
-            raise TypeError("cannot receive into read-only memory")
-        return self._move(into, is_reading=True)
-
-    def write(self, data: memoryview) -> int:
-        """OpenSSL may have kept a part of what follows the bytes that it has taken, so pass the same bytes next."""
-        return self._move(data, is_reading=False)
-
-    def run(self, mover: Mover, is_reading: bool) -> None:
-        """Raise if it has not moved all its bytes."""
-        if self._failure:
-            raise self._failure()
-        library, code = self._library, c_int()
-        library.ERR_clear_error()
-        with self._lock:
-            mover(self._socket, self._for_reading if is_reading else self._for_writing, byref(code))
-            if is_reading:
-                self.has_pending = not code.value and bool(library.SSL_has_pending(self._handle))
-        if code.value:
-            raise self._error_for(code.value)
-
-    def _move(self, memory: memoryview, is_reading: bool) -> int:
-        counts, which = [0], (c_void_p(pointer_to(memory)), min(len(memory), _CALL_BYTES_MAX))
-        try:
-            self.run(lambda *session: counts.append(kernels.move_records(*session, *which)), is_reading)
-        except OSError:
-            if not counts[-1]:  # Otherwise the caller gets these bytes first, and a failure at its next call.
-                raise
-        return counts[-1]
-
-    def _error_for(self, code: int) -> OSError:
-        """Call this on the thread on which the call failed, since each thread has its own queue of errors."""
-        if code in (ssl.SSL_ERROR_WANT_READ, ssl.SSL_ERROR_WANT_WRITE):
-            self.wants_to_write = code == ssl.SSL_ERROR_WANT_WRITE
-            return BlockingIOError()
+    def failure(self) -> ConnectionError:
+        """Call this on the thread on which a call has failed, since each thread has its own queue of errors."""
         reason = _last_reason() or "the connection was closed"
-        if verdict := self._library.SSL_get_verify_result(self._handle):
-            reason = f"{reason}: {self._library.X509_verify_cert_error_string(verdict).decode()}"
-        is_refusal = verdict or " alert " in reason
-        self._failure = partial(CertificateRefusedError if is_refusal else ConnectionResetError, reason)
-        return self._failure()
+        if reason == "certificate verify failed":
+            verdict = _lib.X509_verify_cert_error_string(_lib.SSL_get_verify_result(self._handle))
+            reason = f"{reason}: {_ffi.string(verdict).decode()}"
+        is_refusal = any(words in reason for words in _REFUSALS)
+        return (CertificateRefusedError if is_refusal else ConnectionResetError)(f"TLS: {reason}")
+
+
+def _reading(data: bytes) -> Any:
+    return _ffi.gc(_require(_lib.BIO_new_mem_buf(data, len(data))), _lib.BIO_free)
+
+
+def _address_of(pointer: Any) -> int:
+    return int(_ffi.cast("uintptr_t", pointer))
 
 
 def _last_reason() -> str:
-    code = _library().ERR_get_error()
-    _library().ERR_clear_error()
+    code = _lib.ERR_get_error()
+    _lib.ERR_clear_error()
     if code >> 31 & 1:  # The error is the system's.
         return os.strerror(code & 0xFFFF)
-    return str((_library().ERR_reason_error_string(code) or b"").decode()) if code else ""
+    return str(_ffi.string(reason).decode()) if (reason := _lib.ERR_reason_error_string(code)) else ""
 
 
-def _require(result: int | None) -> int:
+def _require(result: Any) -> Any:
     if not result:
         raise OSError(_last_reason())
     return result
+
+
+kernels.bind_openssl(
+    (ctypes.c_void_p * len(_FOR_THE_PUMP))(*(_address_of(_ffi.addressof(_lib, name)) for name in _FOR_THE_PUMP))
+)

@@ -1,33 +1,63 @@
-/* Moves a payload between a socket and memory in one call, without the GIL, and checks each slice that arrives while it
- * is in the processor's cache. The socket does not block. See rpc/pump.py. */
+/* Moves bytes between a socket and memory, through TLS and without the GIL. The socket does not block.
+ *
+ * OpenSSL sees only memory. Left to use the socket, it would make three system calls for each record of 16 KiB, where
+ * this makes two for a slice. A slice is checked as it arrives, while it is in the processor's cache. See rpc/pump.py. */
 
 #include <errno.h>
 #include <poll.h>
 #include <stdint.h>
+#include <stdlib.h>
+#include <string.h>
 #include <sys/socket.h>
 #include <time.h>
 
-enum { WANT_READ = 2, WANT_WRITE = 3 }; /* OpenSSL's */
-enum { SLICE_BYTES = 256 << 10, PARTS_MAX = 64 };
+enum { WANT_READ = 2 }; /* OpenSSL's */
+enum { TLS_FAILED = 1 << 16, CLOSED }; /* All other errors are the system's. */
+enum { RECORD_BYTES = 16 << 10, RECORD_OVERHEAD = 22, SLICE_BYTES = 256 << 10, PARTS_MAX = 64 };
 
 /* A turn goes on only while so many bytes move in each span of its patience, so a slow peer cannot hold the thread. */
 enum { BRISK_BYTES = 4 << 20 };
 
+static struct OpenSsl { /* native/openssl.py lists these in the same order. */
+    int (*SSL_do_handshake)(void *);
+    int (*SSL_get_error)(void *, int);
+    int (*SSL_pending)(void *);
+    int (*SSL_read)(void *, void *, int);
+    void (*SSL_set_bio)(void *, void *, void *);
+    int (*SSL_write)(void *, const void *, int);
+    long (*BIO_get_mem_data)(void *, char **);
+    void *(*BIO_new_mem_buf)(const void *, int);
+    int (*BIO_read)(void *, void *, int);
+    long (*BIO_set_mem_eof_return)(void *, int);
+    void (*ERR_clear_error)(void);
+} openssl;
+
+void bind_openssl(const struct OpenSsl *functions) { openssl = *functions; }
+
 typedef struct {
-    int (*move)(void *session, void *bytes, int size); /* SSL_read or SSL_write */
-    int (*why)(void *session, int result);             /* SSL_get_error */
-    void *session;
-} Tls;
+    char *bytes;
+    int64_t room;
+} Buffer;
+
+/* One end of a connection. An idle one holds no buffer. */
+typedef struct {
+    int socket;
+    int has_pending; /* Bytes have been taken from the socket and not yet read, so polling the socket would miss them. */
+    void *session;   /* It is null until TLS begins. */
+    void *arrived;   /* The BIO that the session reads. It points into `in`. */
+    void *sealed;    /* The BIO that the session writes. Each record moves on to `out` at once. */
+    Buffer in, out;
+    int64_t sent, filled; /* The socket has yet to take the bytes of `out` between these two. */
+} Link;
 
 typedef struct {
     struct iovec *unmoved; /* These are used up as the bytes move. None is empty. */
     int64_t left;
+    int64_t is_clear; /* The payload goes beside TLS, between two records. */
     /* In receiving, this is told how many bytes are still to come. */
     void (*check)(void *context, int64_t left);
     void *context;
 } Flow;
-
-typedef int64_t Step(Flow *flow, int socket, const Tls *tls, int *error);
 
 static int64_t smaller(int64_t a, int64_t b) { return a < b ? a : b; }
 
@@ -37,75 +67,189 @@ static int64_t milliseconds(void) {
     return now.tv_sec * 1000 + now.tv_nsec / 1000000;
 }
 
-static void use_up(struct iovec **parts, int64_t size) {
+static int64_t sealed_size(int64_t size) { return size + (size / RECORD_BYTES + 1) * RECORD_OVERHEAD; }
+
+static int make_room(Buffer *buffer, int64_t room) {
+    if (room <= buffer->room) return 0;
+    char *bytes = realloc(buffer->bytes, room);
+    if (!bytes) return ENOMEM;
+    *buffer = (Buffer){bytes, room};
+    return 0;
+}
+
+static void release(Buffer *buffer) {
+    free(buffer->bytes);
+    *buffer = (Buffer){0};
+}
+
+static int64_t held_by(void *bio) {
+    char *unused;
+    return bio ? openssl.BIO_get_mem_data(bio, &unused) : 0;
+}
+
+void end_link(Link *link) { release(&link->in), release(&link->out); }
+
+/* Each call from Python begins and ends with these two. */
+
+static void begin(Link *link) {
+    if (link->session) openssl.ERR_clear_error();
+}
+
+static int finish(Link *link, int result) {
+    if (!held_by(link->arrived)) release(&link->in);
+    if (!link->filled) release(&link->out);
+    link->has_pending = link->in.bytes || (link->session && openssl.SSL_pending(link->session));
+    return result;
+}
+
+/* Sending. These return an error, or 0. */
+
+static int collect_records(Link *link) {
+    int64_t size = held_by(link->sealed);
+    if (make_room(&link->out, link->filled + size)) return ENOMEM;
+    if (size) link->filled += openssl.BIO_read(link->sealed, link->out.bytes + link->filled, size);
+    return 0;
+}
+
+static int seal(Link *link, const char *bytes, int64_t size) {
+    int error = make_room(&link->out, link->filled + sealed_size(size));
+    for (int64_t done = 0, count; done < size && !error; done += count) {
+        count = smaller(size - done, RECORD_BYTES);
+        if (!link->session)
+            memcpy(link->out.bytes + link->filled, bytes + done, count), link->filled += count;
+        else
+            error = openssl.SSL_write(link->session, bytes + done, count) == count ? collect_records(link) : TLS_FAILED;
+    }
+    return error;
+}
+
+static int flush(Link *link, int has_more) {
+    for (int64_t count; link->sent < link->filled; link->sent += count) {
+        const int flags = MSG_NOSIGNAL | (has_more ? MSG_MORE : 0);
+        if ((count = send(link->socket, link->out.bytes + link->sent, link->filled - link->sent, flags)) < 0) return errno;
+    }
+    return link->sent = link->filled = 0;
+}
+
+static void use_up(Flow *flow, int64_t size) {
+    flow->left -= size;
     for (int64_t taken; size; size -= taken) {
-        struct iovec *part = *parts;
+        struct iovec *part = flow->unmoved;
         taken = smaller(size, part->iov_len);
         part->iov_base = (char *)part->iov_base + taken;
-        if (!(part->iov_len -= taken)) ++*parts;
+        if (!(part->iov_len -= taken)) ++flow->unmoved;
     }
 }
 
-/* Returns how many bytes have moved through TLS. If that is fewer than `size`, `*error` says why. */
-int move_records(int socket, const Tls *tls, int *error, char *bytes, int size) {
-    int done = 0, count = 0;
-    while (done < size && (count = tls->move(tls->session, bytes + done, size - done)) > 0) done += count;
-    if (done < size && (*error = tls->why(tls->session, count)) != WANT_READ && *error != WANT_WRITE)
-        shutdown(socket, SHUT_RD); /* The socket then polls as readable, so nobody waits on a failed session. */
-    return done;
-}
-
-static int64_t send_a_slice(Flow *flow, int socket, const Tls *tls, int *error) {
+static int send_clear_slice(Link *link, Flow *flow) {
     struct iovec parts[PARTS_MAX] = {0};
-    int64_t most = smaller(flow->left, 2 * SLICE_BYTES), size = 0, count = 0, sent;
+    int64_t most = smaller(flow->left, 2 * SLICE_BYTES), size = 0, count = 0;
     for (; size < most && count < PARTS_MAX; size += parts[count++].iov_len)
         parts[count] = (struct iovec){flow->unmoved[count].iov_base, smaller(flow->unmoved[count].iov_len, most - size)};
     const struct msghdr message = {.msg_iov = parts, .msg_iovlen = count};
-    if (tls)
-        sent = move_records(socket, tls, error, parts->iov_base, parts->iov_len);
-    else if ((sent = sendmsg(socket, &message, MSG_NOSIGNAL | (size < flow->left ? MSG_MORE : 0))) < 0)
-        *error = errno, sent = 0;
-    use_up(&flow->unmoved, sent);
-    flow->left -= sent;
-    return sent;
+    if ((size = sendmsg(link->socket, &message, MSG_NOSIGNAL | (size < flow->left ? MSG_MORE : 0))) < 0) return errno;
+    use_up(flow, size);
+    return 0;
+}
+
+static int send_a_slice(Link *link, Flow *flow) {
+    int error = 0;
+    while (!flow->is_clear && flow->left && link->filled < SLICE_BYTES) {
+        int64_t size = smaller(flow->unmoved->iov_len, SLICE_BYTES);
+        if ((error = seal(link, flow->unmoved->iov_base, size))) return error;
+        use_up(flow, size);
+    }
+    error = flush(link, flow->left > 0);
+    return error || !flow->is_clear || !flow->left ? error : send_clear_slice(link, flow);
+}
+
+/* Takes all the bytes, and with `has_more` keeps them until the next are sent. After EAGAIN, call it with none until it succeeds. */
+int send_bytes(Link *link, const char *bytes, int size, int has_more) {
+    begin(link);
+    int error = seal(link, bytes, size);
+    return finish(link, error || has_more ? error : flush(link, 0));
+}
+
+/* Receiving. These return a count of bytes, or an error's negative. */
+
+static int receive_clear(Link *link, char *into, int most) {
+    if (held_by(link->arrived)) return openssl.BIO_read(link->arrived, into, most);
+    int size = recv(link->socket, into, most, 0);
+    return size > 0 ? size : size ? -errno : -CLOSED;
+}
+
+/* Call this once the session has read all that had arrived. */
+static int refill(Link *link, int most) {
+    if (make_room(&link->in, most)) return -ENOMEM;
+    int size = receive_clear(link, link->in.bytes, most);
+    if (size < 0) return size;
+    void *arrived = openssl.BIO_new_mem_buf(link->in.bytes, size);
+    if (!arrived) return -ENOMEM;
+    openssl.BIO_set_mem_eof_return(arrived, -1); /* Its end is not the connection's. */
+    openssl.SSL_set_bio(link->session, link->arrived = arrived, link->sealed);
+    return size;
+}
+
+/* Reads at most one record, so it never takes a clear payload for one. Reads the socket at most once, so a peer that
+ * sends only key updates cannot keep the event loop here. */
+static int open_record(Link *link, char *into, int most) {
+    if (!held_by(link->arrived) && !openssl.SSL_pending(link->session)) {
+        int size = refill(link, sealed_size(most));
+        if (size < 0) return size;
+    }
+    int size = openssl.SSL_read(link->session, into, most);
+    return size > 0 ? size : openssl.SSL_get_error(link->session, size) == WANT_READ ? 0 : -TLS_FAILED;
 }
 
 /* The next bytes are in their place. */
 void note_arrival(Flow *flow, int64_t size) {
-    use_up(&flow->unmoved, size);
-    flow->left -= size;
+    use_up(flow, size);
     if (flow->check) flow->check(flow->context, flow->left);
 }
 
-static int64_t receive_a_slice(Flow *flow, int socket, const Tls *tls, int *error) {
-    int64_t size = smaller(flow->unmoved->iov_len, SLICE_BYTES);
-    if (tls)
-        size = move_records(socket, tls, error, flow->unmoved->iov_base, size);
-    else if ((size = recv(socket, flow->unmoved->iov_base, size, 0)) <= 0)
-        *error = size ? errno : ECONNRESET, size = 0;
-    if (size) note_arrival(flow, size);
-    return size;
+static int receive_a_slice(Link *link, Flow *flow) {
+    char *into = flow->unmoved->iov_base;
+    int most = smaller(flow->unmoved->iov_len, SLICE_BYTES), done = 0, size;
+    do {
+        size = (flow->is_clear || !link->session ? receive_clear : open_record)(link, into + done, most - done);
+    } while (size > 0 && (done += size) < most && held_by(link->arrived));
+    if (done) note_arrival(flow, done);
+    return size < 0 ? -size : size || done ? 0 : EAGAIN;
 }
 
-static void take_turn(Step *step, short event, int socket, const Tls *tls, int *error, Flow *flow, int patience_ms) {
-    int64_t give_up = milliseconds() + patience_ms, moved = 0;
-    while (flow->left) {
-        *error = 0;
-        if ((moved += step(flow, socket, tls, error)) >= BRISK_BYTES) give_up = milliseconds() + patience_ms, moved = 0;
-        if (!*error) continue;
-        if (tls ? *error != WANT_READ && *error != WANT_WRITE : *error != EAGAIN) return;
-        struct pollfd ready = {socket, !tls ? event : *error == WANT_READ ? POLLIN : POLLOUT, 0};
+int receive_bytes(Link *link, char *into, int most) {
+    begin(link);
+    int size = (link->session ? open_record : receive_clear)(link, into, most);
+    return finish(link, size ? size : -EAGAIN);
+}
+
+/* Goes as far as the bytes that have arrived allow. What it has to say last waits for the caller's first message. */
+int shake_hands(Link *link) {
+    begin(link);
+    int error = held_by(link->arrived) ? 0 : -refill(link, RECORD_BYTES);
+    if (error > 0 && error != EAGAIN) return finish(link, error);
+    int result = openssl.SSL_do_handshake(link->session);
+    if ((error = collect_records(link)) || result == 1) return finish(link, error);
+    error = flush(link, 0); /* After a failure this is the alert that explains it. */
+    return finish(link, openssl.SSL_get_error(link->session, result) != WANT_READ ? TLS_FAILED : error ? error : EAGAIN);
+}
+
+static int take_turn(int (*step)(Link *, Flow *), short event, Link *link, Flow *flow, int patience_ms) {
+    int64_t give_up = milliseconds() + patience_ms, brisk = flow->left - BRISK_BYTES;
+    begin(link);
+    while (flow->left || (event == POLLOUT && link->filled)) {
+        int error = step(link, flow);
+        if (flow->left <= brisk) give_up = milliseconds() + patience_ms, brisk = flow->left - BRISK_BYTES;
+        if (!error) continue;
+        if (error != EAGAIN) return finish(link, error);
         int64_t wait = give_up - milliseconds();
-        if (wait <= 0 || poll(&ready, 1, wait) <= 0) return;
+        if (wait <= 0 || poll(&(struct pollfd){link->socket, event, 0}, 1, wait) <= 0) return finish(link, EAGAIN);
     }
+    return finish(link, 0);
 }
 
-/* If bytes are left after one of these two, `*error` says why. It is OpenSSL's with `tls`, and otherwise the system's. */
+/* These two return 0 once all has moved. */
 
-void pump_in(int socket, const Tls *tls, int *error, Flow *flow, int patience_ms) {
-    take_turn(receive_a_slice, POLLIN, socket, tls, error, flow, patience_ms);
-}
+int pump_in(Link *link, Flow *flow, int patience_ms) { return take_turn(receive_a_slice, POLLIN, link, flow, patience_ms); }
 
-void pump_out(int socket, const Tls *tls, int *error, Flow *flow, int patience_ms) {
-    take_turn(send_a_slice, POLLOUT, socket, tls, error, flow, patience_ms);
-}
+int pump_out(Link *link, Flow *flow, int patience_ms) { return take_turn(send_a_slice, POLLOUT, link, flow, patience_ms); }

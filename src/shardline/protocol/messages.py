@@ -2,7 +2,7 @@
 
 import logging
 import socket
-from typing import ClassVar, Self
+from typing import Self
 
 import msgspec
 
@@ -14,8 +14,7 @@ log = logging.getLogger(__name__)
 
 
 class Message(msgspec.Struct, tag=True, omit_defaults=True):
-    secret_field: ClassVar[str] = ""
-    """Names a field of 63 bits that a connection encrypts, with or without TLS."""
+    pass
 
 
 class Done(Message):
@@ -23,19 +22,17 @@ class Done(Message):
 
 
 class Identity(Message):
-    """What a server says of itself as the handshake ends. The client answers `Done` if that is whom it meant."""
+    """What a server says of itself as the handshake ends."""
 
     role: str = ""
     name: str = ""
     """A node's name, or the hash of an agent's key. Coordinators have none, since a client takes any of them."""
     proof: bytes = b""
     """The store's or the agent's public key, and its signature of this handshake and of the other fields."""
-    share: bytes = b""
-    """The server's half of the key exchange. The client's half comes before its `Done`."""
 
 
 class Credential(Message):
-    """In place of that `Done`, if either end has a run token (rpc/auth/run_tokens.py)."""
+    """The client's answer to that, if either end has a run token (rpc/auth/run_tokens.py)."""
 
     scope: Scope
     grant: bytes

@@ -2,7 +2,7 @@
 
 import hashlib
 from collections.abc import Iterable
-from typing import Annotated, ClassVar, Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -34,8 +34,6 @@ class PutFragment(Message):
     """A job must show the key that the segment's id was made from, which only the segment's writer knows."""
     is_urgent: bool = False
     """Its host also uploads a lost host's part, so the commit would wait for it alone. It waits only for a buffer."""
-
-    secret_field: ClassVar[str] = "write_key"
 
 
 def segment_id_for(save: SaveId, write_key: int) -> int:

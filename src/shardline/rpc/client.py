@@ -148,7 +148,7 @@ class Client:
                 f"{split_named(address)[1]}: {error.strerror or str(error) or 'no answer'}"
             ) from error
         idle = self._idle.setdefault(address, [])
-        if connection.unread or len(idle) >= _IDLE_CONNECTIONS_MAX:
+        if connection.unread or connection.is_worn_out() or len(idle) >= _IDLE_CONNECTIONS_MAX:
             connection.close()
         else:
             idle.append((connection, clock.now(), role))

@@ -1,4 +1,4 @@
-"""Frames over TCP: a header, a msgpack message, and an optional payload of raw bytes. A tag follows each of them.
+"""Frames over TLS: a header, a msgpack message, and an optional payload of raw bytes.
 
 The event loop does all the waiting. Pumps move the bytes, and take a thread for a large payload.
 """
@@ -11,7 +11,7 @@ import socket
 import struct
 import termios
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import TypeVar
 
 import msgspec
@@ -23,18 +23,16 @@ from shardline.native.library import OnArrival
 from shardline.native.openssl import Context
 from shardline.protocol.messages import Continue, Message, Payload, Proceed, Received
 from shardline.protocol.scope import Scope
-from shardline.rpc.auth.tags import TAG_BYTES, PayloadTag, Tagger, require_same
 from shardline.rpc.pump import Inflow, Outflow
-from shardline.rpc.streams import PlainStream, Stream, TlsStream
+from shardline.rpc.stream import RECORD_BYTES, Stream
 from shardline.runtime.tasks import in_thread
 
 M = TypeVar("M")
 
 _HEADER = struct.Struct("<IQ")  # the sizes of the message and of the payload
-_NO_KEY = bytes(32)
 _LAST_DATA = struct.Struct("44xI4xI")  # in tcp_info: the milliseconds since data was sent, and since it was received
-_READ_AHEAD_BYTES = 16 * KIB
 _UNACKNOWLEDGED_BYTES = 64 * KIB  # a receiver may sit on its last acknowledgement
+_KEY_BYTES_MAX = 256 << 30
 KEEPALIVE_SECONDS = 2
 _KEEPALIVES_MAX = 127  # the most that Linux allows, so that `silence_seconds` ends a wait before the kernel does
 _TCP_RTO_MAX_MS, _RETRANSMIT_MS_MAX = 44, 3000  # Python has no name for this option
@@ -60,29 +58,24 @@ def limit_retransmission_pauses(sock: socket.socket) -> None:
         sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, _RETRANSMIT_MS_MAX)
 
 
-def _flip_secret(message: M, tagger: Tagger) -> M:
-    """Encrypt or decrypt the message's secret, if it has one."""
-    if isinstance(message, Message) and (field := message.secret_field):
-        return msgspec.structs.replace(message, **{field: getattr(message, field) ^ tagger.pad()})
-    return message
-
-
 class Connection:
     """Any failure is an OSError, after which the connection must be closed."""
 
+    _pumped = 0
+
     def __init__(self, sock: socket.socket, silence_seconds: float) -> None:
-        self._stream: Stream = PlainStream(sock)
+        self._stream = Stream(sock)
         self._fd = sock.fileno()
         self._loop = asyncio.get_running_loop()
         self._ahead = bytearray()
         self._reading: asyncio.Future[None] | None = None
         self._is_listening = False
-        self._pumped = 0
         self._on_thread = asyncio.Lock()
-        self.use_keys(_NO_KEY, _NO_KEY)
         self.silence_seconds = silence_seconds
         self.unread = 0
         """What is left of the last frame's payload."""
+        self.has_clear_payloads = False
+        """Whether both ends have been told not to encrypt payloads."""
         self.is_operator = False
         """On a server: whether the client has proved the operator's token."""
         self.token = ""
@@ -90,42 +83,33 @@ class Connection:
         self.scope: Scope | None = None
         """On a server: the runs that the client's token opens, or None for all."""
 
-    def use_keys(self, sending: bytes, receiving: bytes) -> None:
-        """The handshake calls this before the first frame."""
-        self._sent, self._received = Tagger(sending), Tagger(receiving)
-
     async def start_tls(self, context: Context, is_server: bool) -> bytes:
-        """Return the peer's certificate."""
+        """Return a secret that only the two ends of this session have."""
         if self._ahead:  # these plain bytes would be mistaken for ones that came through TLS
             raise ConnectionError("the peer spoke out of turn")
         self._stop_listening()
-        self._stream = stream = TlsStream(self._stream.socket, context, is_server)
+        self._stream.begin_tls(context, is_server)
         while True:
-            try:
-                return stream.session.shake_hands()
-            except BlockingIOError:
-                await self._until_ready(select.POLLOUT if stream.session.wants_to_write else select.POLLIN)
+            with contextlib.suppress(BlockingIOError):
+                return self._stream.shake_hands()
+            await self._until_ready(select.POLLOUT if self._stream.has_unsent else select.POLLIN)
 
     async def send(self, message: Message, *payload: memoryview) -> None:
-        if self._on_thread.locked():  # A keepalive goes between two turns. In TLS it would hold up the loop until then.
+        if self._on_thread.locked():  # A keepalive goes between two turns, or it would hold up the loop until then.
             async with self._on_thread:
                 pass
-        message = _flip_secret(message, self._sent)
-        body, payload_size, tag = msgspec.msgpack.encode(message), sum(map(len, payload)), self._sent.tag
-        header = _HEADER.pack(len(body), payload_size)
-        head = memoryview(b"".join([header, tag(header), body, tag(body)]))
+        body, payload_size = msgspec.msgpack.encode(message), sum(map(len, payload))
+        await self.write(_HEADER.pack(len(body), payload_size) + body, has_more=payload_size > 0)
         if payload_size:
-            await self._write_payload(head, payload)
-        else:
-            await self.write(head)
+            await self._pump_out(Outflow(self._stream, payload, self.has_clear_payloads))
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[M], most_bytes: int = MESSAGE_BYTES_MAX) -> M:
-        size, self.unread = _HEADER.unpack(await self._read_tagged(_HEADER.size))
+        size, self.unread = _HEADER.unpack(await self.read(_HEADER.size))
         if size > most_bytes:
             raise ConnectionError(f"a message of {size} bytes is too large")
-        body = await self._read_tagged(size)
+        body = await self.read(size)
         try:
-            return _flip_secret(parse(decoder, body), self._received)
+            return parse(decoder, body)
         except InvalidInputError as error:
             raise ConnectionError(str(error)) from error
 
@@ -160,22 +144,23 @@ class Connection:
                 return
             await asyncio.sleep(pause := min(2 * pause, 0.05))
 
-    async def write(self, data: memoryview) -> None:
+    async def write(self, data: bytes, has_more: bool = False) -> None:
+        """Less than `BULK_BYTES` is taken at once, so a call that is cancelled leaves no half of a message."""
         if len(data) >= BULK_BYTES:
-            return await self._pump_out(Outflow(self._stream, [data]))
-        while data:
+            return await self._pump_out(Outflow(self._stream, [memoryview(data)], is_clear=False))
+        while True:
             try:
-                data = data[self._stream.send(data) :]
+                return self._stream.send(data, has_more)
             except BlockingIOError:
-                await self._until_ready(select.POLLOUT)
-        return None
+                data = b""
+            await self._until_ready(select.POLLOUT)
 
     async def read(self, size: int) -> bytearray:
-        if size > _READ_AHEAD_BYTES:
+        if size > RECORD_BYTES:
             data = bytearray()
             while len(data) < size:  # the size is only a claim, so memory follows the bytes that really come
-                part = bytearray(min(size - len(data), max(len(data), 4 * _READ_AHEAD_BYTES)))
-                await self._read_into(memoryview(part))
+                part = bytearray(min(size - len(data), max(len(data), 4 * RECORD_BYTES)))
+                await self._pump_in(Inflow(self._stream, memoryview(part), is_clear=False, on_arrival=None))
                 data += part
             return data
         while len(self._ahead) < size:
@@ -187,6 +172,10 @@ class Connection:
     def set_keepalive(self, is_on: bool) -> None:
         """It is off between calls, since a node may have idle connections from thousands of hosts."""
         self._stream.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, is_on)
+
+    def is_worn_out(self) -> bool:
+        """AES-GCM loses its margin of safety if one key seals much more than this (RFC 8446, section 5.5)."""
+        return self._pumped > _KEY_BYTES_MAX
 
     def is_stale(self) -> bool:
         """An idle connection has something to read only if the peer has hung up."""
@@ -217,62 +206,31 @@ class Connection:
         self._stop_listening()
         self._stream.socket.close()
 
-    async def _read_tagged(self, size: int) -> bytearray:
-        data = await self.read(size + TAG_BYTES)
-        tag = data[size:]
-        del data[size:]
-        require_same(tag, self._received.tag(data))
-        return data
-
     async def _read_payload(self, into: memoryview, on_arrival: OnArrival | None) -> None:
-        await self._read_into(into, tag := self._received.begin(into), on_arrival)
-        due = await tag.get()
-        if not self._ahead:
-            with contextlib.suppress(BlockingIOError):  # The tag has mostly come by now, which spares a wait.
-                self._ahead += self._stream.receive(TAG_BYTES)
-        require_same(await self.read(TAG_BYTES), due)
+        await self._pump_in(Inflow(self._stream, into, self.has_clear_payloads, on_arrival))
 
-    async def _read_into(
-        self, into: memoryview, tag: PayloadTag | None = None, on_arrival: OnArrival | None = None
-    ) -> None:
-        pump = Inflow(self._stream, into, on_arrival)
-        while pump.left:
-            if self._ahead:
-                self._pumped += min(len(self._ahead), pump.left)
-                pump.take(self._ahead)
-            elif not await self._turn(pump, tag):
-                await self._until_read_ahead()
+    async def _pump_in(self, pump: Inflow) -> None:
+        self._pumped += min(len(self._ahead), pump.left)
+        pump.take(self._ahead)
+        if pump.left >= BULK_BYTES:
+            self._stop_listening()
+        while pump.left and not await self._turn(pump):
+            self._stop_listening()
+            await self._until_ready(select.POLLIN)
 
-    async def _write_payload(self, head: memoryview, payload: Sequence[memoryview]) -> None:
-        tag = self._sent.begin(*payload)
-        if sum(map(len, payload)) < BULK_BYTES:
-            await self._pump_out(Outflow(self._stream, [head, *payload, memoryview(tag.make())]))
-        else:  # With the tag made last, both ends make theirs at the same time.
-            await self._pump_out(Outflow(self._stream, [head, *payload]), tag)
-            await self.write(memoryview(await tag.get()))
+    async def _pump_out(self, pump: Outflow) -> None:
+        while not await self._turn(pump):
+            await self._until_ready(select.POLLOUT)
 
-    async def _pump_out(self, pump: Outflow, tag: PayloadTag | None = None) -> None:
-        while pump.left:
-            if not await self._turn(pump, tag):
-                await self._until_ready(select.POLLOUT)
-
-    async def _turn(self, pump: Inflow | Outflow, tag: PayloadTag | None) -> bool:
-        """Return False if the socket must be waited for."""
-
-        def move_the_rest() -> None:
-            pump.turn(patient=True)
-            if tag and not pump.left:  # This spares handing it to another thread.
-                tag.make()
-
+    async def _turn(self, pump: Inflow | Outflow) -> bool:
+        """Return whether all has moved. If not, the socket must be waited for."""
         left = pump.left
         try:
             if left < BULK_BYTES:
                 pump.turn(patient=False)
             else:
-                if isinstance(pump, Inflow):
-                    self._stop_listening()
                 async with self._on_thread:
-                    await in_thread(move_the_rest)
+                    await in_thread(pump.turn, True)
         except BlockingIOError:
             return False
         finally:
@@ -282,7 +240,7 @@ class Connection:
     async def _until_read_ahead(self) -> None:
         if self._stream.pending:
             with contextlib.suppress(BlockingIOError):  # It was only a part of a record.
-                self._ahead += self._stream.receive(_READ_AHEAD_BYTES)
+                self._ahead += self._stream.receive()
                 return
         if not self._is_listening:
             self._loop.add_reader(self._fd, self._on_readable)
@@ -299,9 +257,7 @@ class Connection:
             self._stop_listening()
             return
         try:
-            if not (data := self._stream.receive(_READ_AHEAD_BYTES)):
-                raise ConnectionResetError("the connection was closed")
-            self._ahead += data
+            self._ahead += self._stream.receive()
             self._reading.set_result(None)
         except BlockingIOError:
             pass

@@ -14,7 +14,7 @@ from ctypes import byref, c_int64, c_void_p
 import numpy as np
 
 from shardline.native.library import OnArrival, kernels, pointer_to
-from shardline.rpc.streams import Stream
+from shardline.rpc.stream import Stream
 from shardline.rpc.window import ReceiveWindow
 
 _PATIENCE_MS = 20
@@ -24,6 +24,7 @@ class _Flow(ctypes.Structure):
     _fields_ = (
         ("unmoved", c_void_p),
         ("left", c_int64),
+        ("is_clear", c_int64),
         ("check", c_void_p),
         ("context", c_void_p),
     )
@@ -32,10 +33,10 @@ class _Flow(ctypes.Structure):
 class Pump:
     """It holds all the memory that its flow points to, so none of that can be unmapped under a turn."""
 
-    def __init__(self, stream: Stream, parts: Sequence[memoryview]) -> None:
+    def __init__(self, stream: Stream, parts: Sequence[memoryview], is_clear: bool) -> None:
         self._stream, self._parts = stream, parts
         self._unmoved = np.array([(pointer_to(part), len(part)) for part in parts if part], np.int64)
-        self._flow = _Flow(self._unmoved.ctypes.data, sum(map(len, parts)))
+        self._flow = _Flow(self._unmoved.ctypes.data, sum(map(len, parts)), is_clear)
 
     @property
     def left(self) -> int:
@@ -45,14 +46,14 @@ class Pump:
 class Outflow(Pump):
     def turn(self, patient: bool) -> None:
         """Raise BlockingIOError if the socket keeps the pump waiting. Only a thread may be `patient`."""
-        self._stream.run(lambda *stream: kernels.pump_out(*stream, byref(self._flow), _PATIENCE_MS * patient), False)
+        self._stream.run(kernels.pump_out, byref(self._flow), _PATIENCE_MS * patient)
 
 
 class Inflow(Pump):
-    def __init__(self, stream: Stream, into: memoryview, on_arrival: OnArrival | None) -> None:
+    def __init__(self, stream: Stream, into: memoryview, is_clear: bool, on_arrival: OnArrival | None) -> None:
         if into.readonly or (on_arrival and on_arrival.size != len(into)):
             raise ValueError("The buffer does not fit the payload.")
-        super().__init__(stream, [into])
+        super().__init__(stream, [into], is_clear)
         self._window, self._on_arrival = ReceiveWindow(stream.socket), on_arrival
         if on_arrival:
             self._flow.check = ctypes.cast(on_arrival.function, c_void_p)
@@ -68,7 +69,7 @@ class Inflow(Pump):
     def turn(self, patient: bool) -> None:
         left = self.left
         try:
-            self._stream.run(lambda *stream: kernels.pump_in(*stream, byref(self._flow), _PATIENCE_MS * patient), True)
+            self._stream.run(kernels.pump_in, byref(self._flow), _PATIENCE_MS * patient)
         finally:
             if self.left < left:
                 self._window.note(left - self.left)

@@ -87,7 +87,7 @@ def test_a_host_leaves_the_relay_once_it_reaches_the_leader_again(tmp_path: Path
     """The leader's second address here is a proxy, which stands in for the host's link to it."""
     with Cluster(tmp_path, nodes=3, etcd=1) as cluster:
         leader, standby = cluster.leader_and_standby()
-        link = cluster.closing(Proxy(cluster.local.process(leader).port))
+        link = cluster.closing(Proxy(cluster.local.process(leader).port, cluster.token))
         cluster.store = f"shardline://{link.address},{standby_address(cluster)}"
 
         def count_relayed() -> float:

@@ -10,6 +10,7 @@ from commands import shardline
 from harness import PATIENCE, Cluster, eventually, outcome_of, tensor_of
 from intruder import authenticated
 from msgspec.msgpack import encode
+from secured import frame
 
 from shardline import CatalogLostError, UnavailableError
 from shardline.admin.client import Admin
@@ -155,7 +156,7 @@ def test_a_busy_leader_carries_out_a_recovery_though_the_command_has_given_up_wa
     assert_stopped(cluster)
     port = cluster.local.process("coordinator-0").port
     with authenticated(port, cluster.token) as sock, cluster.frozen("coordinator-0"):
-        sock.sendall(sock.frame(encode(Recover(force=False))))
+        sock.sendall(frame(encode(Recover(force=False))))
         sock.shutdown(socket.SHUT_WR)
         time.sleep(1)
     eventually(lambda: "Recovered the catalog" in cluster.log("coordinator-0"), 30)

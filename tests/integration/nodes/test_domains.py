@@ -200,7 +200,7 @@ def test_a_checkpoint_from_before_domains_is_reported_truly_and_then_spread(tmp_
             node.argv += ["--domain", node.domain]
         assert fragments_in_fullest_domain(cluster) == 3
         kill(cluster, [node.name for node in cluster.processes("node")])
-        nodes = [cluster.closing(Proxy(node.port)) for node in cluster.processes("node")]
+        nodes = [cluster.closing(Proxy(node.port, cluster.token)) for node in cluster.processes("node")]
         with holding(nodes, b"Rebuild"):
             for node, proxy in zip(cluster.processes("node"), nodes, strict=True):
                 node.argv += ["--advertise", proxy.address]

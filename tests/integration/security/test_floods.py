@@ -78,7 +78,8 @@ def test_a_transfer_that_crawls_loses_its_buffer_only_if_there_is_no_other(
         async def take(connection: Connection) -> None:
             with contextlib.suppress(ConnectionError):
                 async with control.enter(connection) as (buffer, _):
-                    await connection._read_into(buffer)
+                    connection.unread = len(buffer)
+                    await connection.receive_payload(buffer)
 
         with (
             socket.create_server(("127.0.0.1", 0)) as listener,

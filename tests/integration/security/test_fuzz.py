@@ -20,9 +20,10 @@ import pytest
 from harness import PATIENCE, Cluster, eventually, in_background
 from hypothesis import example, given, settings
 from hypothesis import strategies as st
-from intruder import GREETING_BYTES, REQUESTS, authenticated, call, everything_from, example_of, frame, server_of
+from intruder import REQUESTS, authenticated, call, everything_from, example_of, server_of
 from msgspec.msgpack import encode
 from mutants import PATH_TRICKS, bytes_like, table_like
+from secured import GREETING_BYTES, frame
 
 from shardline import InvalidInputError, ShardlineError
 from shardline.bench.meters import peak_memory_bytes
@@ -229,10 +230,11 @@ def test_a_crawling_stranger_runs_out_of_time_but_a_client_may_stay(monkeypatch:
         ):
             straggler.recv(GREETING_BYTES, socket.MSG_WAITALL)
             with pytest.raises(ConnectionError):
-                for _ in range(50):  # too few for a whole answer, and never silent for long
+                straggler.sendall(b"\x16\3\1\1\0")  # the header of a record
+                for _ in range(50):  # too few for a whole record, and never silent for long
                     straggler.sendall(b"x")
                     threading.Event().wait(0.5)
-            client.sendall(client.frame(encode(Done())))
+            client.sendall(frame(encode(Done())))
             assert b"Done" in client.recv(100)
 
     with_server(talk)
@@ -253,7 +255,7 @@ def test_the_oldest_strangers_make_room(monkeypatch: pytest.MonkeyPatch) -> None
             with pytest.raises(BlockingIOError):
                 strangers[6].recv(1)
             call(port, "token", Done(), Done)
-            client.sendall(client.frame(encode(Done())))
+            client.sendall(frame(encode(Done())))
             assert b"Done" in client.recv(100)
 
     with_server(talk)
@@ -297,7 +299,7 @@ def test_junk_huge_lengths_and_idle_connections(cluster: Cluster) -> None:
         for port in ports.values():
             for _ in range(10):
                 claimant = held.enter_context(authenticated(port, token))
-                claimant.sendall(claimant.frame(b"", 32 * MIB))
+                claimant.sendall(frame(b"", 32 * MIB))
 
         @settings(max_examples=150)
         @given(st.sampled_from(list(ports.values())), st.booleans(), st.binary(max_size=200))
@@ -373,7 +375,7 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
 
         def send(role: str, body: bytes) -> None:
             with authenticated(ports[role], token) as sock:
-                sock.sendall(sock.frame(body) + sock.frame(encode(Payload()), payload_size=1 << 63))
+                sock.sendall(frame(body) + frame(encode(Payload()), payload_size=1 << 63))
                 if role == "coordinator":  # when it is busy, it drops the request of a client that has hung up
                     with contextlib.suppress(ConnectionError):
                         sock.recv(1)
@@ -441,6 +443,6 @@ def test_path_tricks(healthy: Cluster, name: str) -> None:
     for_nodes = [("node", example_of(kind)) for kind in (PutFragment, GetRecords, Inspect)]
     for role, request in [*for_nodes, ("coordinator", hostile_tell("example", b""))]:
         with authenticated(server_of(healthy, role)[1], healthy.token) as sock:
-            sock.sendall(sock.frame(encode(request).replace(encode("example"), encode(name))))
+            sock.sendall(frame(encode(request).replace(encode("example"), encode(name))))
             reply = everything_from(sock)
         assert not reply or b"cannot name a run" in reply

@@ -5,9 +5,7 @@ import contextlib
 import json
 import re
 import socket
-import struct
 import threading
-import zlib
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -18,14 +16,13 @@ import pytest
 from etcd_cluster import TOKEN, EtcdCluster, etcd_cluster, patiently
 from harness import PATIENCE, Cluster, eventually
 from intruder import server_of
-from msgspec.msgpack import encode
+from secured import GREETING_BYTES, Middle
 
 from shardline.catalog import EtcdCatalog
 from shardline.catalog.gateway import encode as encode_for_etcd
 from shardline.errors import UnavailableError
 from shardline.local.etcd import member
 from shardline.protocol.messages import Done, Message
-from shardline.protocol.query_api import ListSteps
 from shardline.rpc.client import Client
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import listen, serve
@@ -64,32 +61,28 @@ def in_the_middle(target: int, up: Change = bytes, down: Change = bytes, port: i
             listener.shutdown(socket.SHUT_RDWR)
 
 
+def watching() -> tuple[Change, dict[threading.Thread, list[bytes]]]:
+    """Return a change that changes nothing, and what it has seen on each connection."""
+
+    def watch(data: bytes) -> bytes:
+        seen.setdefault(threading.current_thread(), []).append(data)
+        return data
+
+    return watch, (seen := {})
+
+
 def test_a_handshake_that_is_borrowed_on_a_dead_nodes_port_opens_nothing(cluster: Cluster) -> None:
     cluster.local.kill("node-5")
     with socket.create_server(("127.0.0.1", cluster.local.process("node-5").port)) as listener:
         listener.settimeout(PATIENCE)
         leader = socket.create_connection(("127.0.0.1", cluster.local.process("coordinator-0").port), PATIENCE)
-        with leader, leader.makefile("rb") as from_leader:
-            with listener.accept()[0] as caller:
-                caller.sendall(from_leader.read(27))
-                leader.sendall(caller.recv(27 + 32, socket.MSG_WAITALL))
-                assert any(from_leader.read(32)), "the proof was not even taken"
-            body, heard = encode(ListSteps("run")), b""
-            leader.sendall(struct.pack("<IIQ", len(body), zlib.crc32(body), 0) + body)
-            with contextlib.suppress(ConnectionError):
-                heard = from_leader.read1()
-                leader.shutdown(socket.SHUT_WR)
-                heard += from_leader.read()
-    assert not re.search(b"Steps|Failure", heard)
+        with leader, listener.accept()[0] as caller:
+            assert not any(Middle(caller, leader).answer_server())
 
 
 def test_no_request_follows_an_old_agents_address_to_another_agent(tmp_path: Path) -> None:
     """Any agent would serve any blocks, and the stranger would see them pass."""
-    weights, seen = np.arange(96 * 100).reshape(96, -1), list[bytes]()
-
-    def watch(data: bytes) -> bytes:
-        seen.append(data)
-        return data
+    weights, (watch, sent) = np.arange(96 * 100).reshape(96, -1), watching()
 
     with Cluster(tmp_path, warm=True) as cluster:
         with cluster.launch("private", 1, hosts=1) as job:
@@ -98,25 +91,20 @@ def test_no_request_follows_an_old_agents_address_to_another_agent(tmp_path: Pat
         cluster.stop_agents()
         with cluster.launch("other", 1, hosts=1) as job:
             job.commit(1)
-            with in_the_middle(server_of(cluster, "agent")[1], watch, watch, old_port):
+            with in_the_middle(server_of(cluster, "agent")[1], watch, port=old_port):
                 cluster.assert_restores("private", 1, weights)
-                eventually(lambda: len(seen) >= 3)
-    assert not re.search(b"IsWarm|GetBlocks", b"".join(seen))
+                eventually(lambda: any(len(each) >= 2 for each in list(sent.values())))
+    assert all(len(each) <= 2 for each in sent.values()), "more than a ClientHello and a proof was sent"
 
 
 def test_no_request_follows_a_dead_nodes_address_to_another_node(cluster: Cluster) -> None:
-    seen = list[bytes]()
-
-    def watch(data: bytes) -> bytes:
-        seen.append(data)
-        return data
-
+    watch, sent = watching()
     cluster.local.kill("node-5")
     with in_the_middle(cluster.local.process("node-0").port, watch, port=cluster.local.process("node-5").port):
         with cluster.launch("run", 2) as job:
             job.commit(1)
         eventually(lambda: "node-0 answers at its address" in cluster.log("coordinator-0"))
-    assert seen and not re.search(b"Ping|PollNode|Put", b"".join(seen))
+    assert max(map(len, sent.values())) == 2, "more than a ClientHello and a proof was sent"
 
 
 class Swap(Message):
@@ -154,34 +142,43 @@ def test_a_forwarder_that_changes_nothing_works() -> None:
     assert swap_through() == (b"output", [b"first", b"intake", b"second", b"intake"])
 
 
-def test_a_changed_payload_is_refused_in_both_directions() -> None:
-    assert swap_through(up=lambda data: data.replace(b"intake", b"forged")) == (None, [b"first"])
-    assert swap_through(down=lambda data: data.replace(b"output", b"forged")) == (None, [b"first", b"intake"])
+def flipping(offset: int) -> Change:
+    passed = 0
+
+    def flip(data: bytes) -> bytes:
+        nonlocal passed
+        place, passed = offset - passed, passed + len(data)
+        return bytes(byte ^ (index == place) for index, byte in enumerate(data))
+
+    return flip
 
 
 @pytest.mark.parametrize("direction", ["up", "down"])
-def test_a_damaged_handshake_is_not_taken_for_another_token_or_release(direction: str) -> None:
-    def flipping(offset: int) -> Change:
-        passed = 0
-
-        def flip(data: bytes) -> bytes:
-            nonlocal passed
-            place, passed = offset - passed, passed + len(data)
-            return bytes(byte ^ (index == place) for index, byte in enumerate(data))
-
-        return flip
-
-    for offset in range(27 + 32):
-        assert swap_through(**{direction: flipping(offset)}) == (None, [])
+def test_no_damage_is_accepted_or_taken_for_another_token_or_release(direction: str) -> None:
+    """Each byte of the handshake, the messages and the payloads is damaged in turn."""
+    watch, seen = watching()
+    sound = swap_through(**{direction: watch})
+    (wire,) = map(b"".join, seen.values())
+    start, lengths, unchecked = GREETING_BYTES * (direction == "down"), set(), set()
+    while start < len(wire):
+        lengths.add(start + 3)  # A record that seems longer only makes its reader wait.
+        lengths.add(start + 4)
+        if wire[start] != 23:  # RFC 8446 has a reader ignore the version of the records that are not encrypted.
+            unchecked |= {start + 1, start + 2}
+        start += 5 + int.from_bytes(wire[start + 3 : start + 5])
+    for offset in set(range(len(wire))) - lengths:
+        answer, taken = swap_through(**{direction: flipping(offset)})
+        assert taken == sound[1][: len(taken)], offset
+        assert answer is None or (offset in unchecked and answer == sound[0]), offset
 
 
 def test_a_request_cannot_be_sent_twice() -> None:
-    first = list[bytes]()
+    sent = list[bytes]()
 
     def repeat(data: bytes) -> bytes:
-        if b"first" in data:
-            first.append(data[data.rfind(b"Done") + len(b"Done") + 16 :] if b"Done" in data else data)
-        return first[0] if b"second" in data else data
+        """A ClientHello and a proof come before the first request and its payload."""
+        sent.append(data)
+        return sent[2] if len(sent) == 5 else data
 
     assert swap_through(up=repeat) == (None, [b"first", b"intake"])
 

@@ -9,9 +9,9 @@ from typing import Any
 
 import msgspec
 import pytest
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey
 from harness import PATIENCE
-from intruder import GREETING_BYTES, PROOF_BYTES, example_of
+from intruder import everything_from, example_of
+from secured import Middle, frame
 
 from integration.security.test_in_the_middle import in_the_middle
 from shardline import Admin, AuthenticationError, Checkpointer, UnavailableError
@@ -19,15 +19,12 @@ from shardline.protocol.messages import Done, Identity, Message
 from shardline.protocol.node_api import Ping, PutFragment
 from shardline.protocol.peer_api import IsWarm
 from shardline.protocol.query_api import ListSteps
-from shardline.rpc.auth import handshake
-from shardline.rpc.auth.names import AgentKey
-from shardline.rpc.auth.tags import TAG_BYTES
-from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.auth.names import AgentKey, ServerKey
+from shardline.rpc.auth.tokens import job_token, store_key
 from shardline.rpc.client import Client
 from shardline.rpc.config import named, parse_address
-from shardline.rpc.connection import Connection
 from shardline.rpc.server import accept_forever, listen, serve
-from shardline.runtime.tasks import TaskScope
+from shardline.runtime.tasks import TaskScope, in_thread
 
 OPERATOR = "the operator's"
 JOB, AGENT = job_token(OPERATOR), AgentKey()
@@ -78,44 +75,41 @@ def test_a_job_hears_no_request_that_is_meant_for_a_server(role: str, claim: str
     assert not heard
 
 
-def relaying(target: str, change: Callable[[Identity], None]) -> contextlib.AbstractAsyncContextManager[str]:
-    """Pass a real server's handshake on, and then answer in its place, with all the keys that the token gives."""
+def between(target: str, act: Callable[[Middle], None]) -> contextlib.AbstractAsyncContextManager[str]:
+    def attend(sock: socket.socket) -> None:
+        with contextlib.suppress(OSError), socket.create_connection(parse_address(target)) as server:
+            act(Middle(sock, server))
 
-    async def attend(sock: socket.socket) -> None:
-        with (
-            contextlib.suppress(OSError),
-            contextlib.closing(Connection(sock, PATIENCE)) as client,
-            contextlib.closing(Connection(socket.create_connection(parse_address(target)), PATIENCE)) as server,
-        ):
-            await client.write(memoryview(greeting := await server.read(GREETING_BYTES)))
-            await server.write(memoryview(answer := await client.read(GREETING_BYTES + PROOF_BYTES)))
-            await client.write(memoryview(await server.read(PROOF_BYTES)))
-            said = bytes(greeting + answer[: GREETING_BYTES - 4])
-            up, down = (hmac.digest(JOB.encode(), way + said, "sha256") for way in (b"to server", b"to client"))
-            server.use_keys(up, down)
-            client.use_keys(down, up)
-            change(identity := await server.receive(msgspec.msgpack.Decoder(Identity)))
-            await client.send(identity)
-            await client.send(Done())
-            await client.read(1 << 10)
-
-    return listening(lambda listener: accept_forever(listener, attend))
+    return listening(lambda listener: accept_forever(listener, lambda sock: in_thread(attend, sock)))
 
 
-@pytest.mark.parametrize("change", ["nothing", "share"])
+def relaying(
+    target: str, change: Callable[[Identity], None], key: ServerKey | None = None
+) -> contextlib.AbstractAsyncContextManager[str]:
+    """Get a real server's signature with the job token, and then answer in its place."""
+
+    def answer(middle: Middle) -> None:
+        middle.answer_server(JOB)
+        change(identity := middle.server.read_identity())
+        middle.answer_client(JOB, identity, key)
+        middle.client.read(1)
+        middle.client.sendall(frame(msgspec.msgpack.encode(Done())))
+
+    return between(target, answer)
+
+
 @pytest.mark.parametrize("role", SERVERS)
-def test_a_job_that_passes_a_signature_on_cannot_answer_in_the_servers_place(role: str, change: str) -> None:
+def test_a_job_that_passes_a_signature_on_cannot_answer_in_the_servers_place(role: str) -> None:
+    """With the server's key it can, which shows that it lacks nothing else."""
     kind, token, identity = SERVERS[role]
 
-    def swap_share(found: Identity) -> None:
-        if change == "share":
-            found.share = bytes([9, *bytes(31)])
-
     async def main() -> None:
-        async with serving(token, [], role=role, **identity) as real, relaying(real, swap_share) as address:
-            await ask(identity["name"], real, example_of(kind))
-            with pytest.raises(UnavailableError, match="forged" if change == "nothing" else "what answers"):
+        async with serving(token, [], role=role, **identity) as real:
+            async with relaying(real, bool, identity.get("key") or store_key(token)) as address:
                 await ask(identity["name"], address, example_of(kind))
+            async with relaying(real, bool) as address:
+                with pytest.raises(UnavailableError, match="what answers"):
+                    await ask(identity["name"], address, example_of(kind))
 
     asyncio.run(main())
 
@@ -159,8 +153,8 @@ def test_whoever_watches_an_upload_does_not_learn_its_key() -> None:
 
     asyncio.run(main())
     assert heard == [put, put]
-    assert put.write_key.to_bytes(8) not in seen
-    assert len({part[:9] for part in bytes(seen).split(b"write_key")[1:]}) == 2
+    assert len(seen) > 2 * len(msgspec.msgpack.encode(put))
+    assert put.write_key.to_bytes(8) not in seen and b"write_key" not in seen
 
 
 def test_a_job_token_of_an_earlier_release_is_refused_with_its_remedy(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -178,41 +172,20 @@ def test_a_job_token_of_an_earlier_release_is_refused_with_its_remedy(monkeypatc
 
 
 @pytest.mark.parametrize("token", [OPERATOR, JOB], ids=["operator", "job"])
-def test_a_stranger_who_borrows_a_handshake_and_ends_the_exchange_itself_is_not_served(token: str) -> None:
-    """It does all that a client does, with its own share, and lacks only the token."""
-    heard, ended = list[Message](), asyncio.Event()
+def test_a_stranger_who_ends_tls_itself_and_borrows_a_proof_is_not_served(token: str) -> None:
+    """It does all that a client does, and lacks only the token."""
+    heard, proofs = list[Message](), list[bytes]()
 
-    async def borrow(sock: socket.socket, target: str) -> None:
-        with (
-            contextlib.closing(Connection(sock, PATIENCE)) as client,
-            contextlib.closing(Connection(socket.create_connection(parse_address(target)), PATIENCE)) as server,
-        ):
-            await client.write(memoryview(greeting := await server.read(GREETING_BYTES)))
-            await server.write(memoryview(answer := await client.read(GREETING_BYTES + PROOF_BYTES)))
-            assert any(await server.read(PROOF_BYTES))
-            size = int.from_bytes((await server.read(12 + TAG_BYTES))[:4], "little")
-            found = msgspec.msgpack.decode((await server.read(size + TAG_BYTES))[:size], type=Identity)
-            said = handshake._with_identity(bytes(greeting + answer[: GREETING_BYTES - 4]), found)
-            share = (secret := X25519PrivateKey.generate()).public_key().public_bytes_raw()
-            said += share + handshake._exchange(secret, found.share)
-            server.use_keys(*(handshake._derive(guess, way, said) for way in (b"on to server", b"on to client")))
-            with contextlib.suppress(ConnectionError):
-                await server.write(memoryview(share))
-                await server.send(Done())
-                await server.send(example_of(ListSteps))
-                await server.read(1)
-            ended.set()
+    def borrow(middle: Middle) -> None:
+        proofs.append(middle.answer_server(guess))
+        middle.server.sendall(frame(msgspec.msgpack.encode(example_of(ListSteps))))
+        everything_from(middle.server)
 
     async def main() -> None:
-        ended.clear()
-        async with (
-            serving(OPERATOR, heard, role="coordinator") as real,
-            listening(lambda listener: accept_forever(listener, lambda sock: borrow(sock, real))) as address,
-        ):
+        async with serving(OPERATOR, heard, role="coordinator") as real, between(real, borrow) as address:
             with pytest.raises(UnavailableError):
                 await ask("node-0", address, Ping(), token)
-        assert ended.is_set()
 
     for guess, count in [("", 0), (token, 1)]:  # The second try shows that the stranger lacks nothing else.
         asyncio.run(main())
-        assert len(heard) == count, guess
+        assert len(heard) == count == any(proofs.pop()), guess

@@ -17,18 +17,16 @@ import pytest
 from commands import shardline
 from harness import PATIENCE, Cluster, eventually
 from intruder import (
-    GREETING_BYTES,
-    PROOF_BYTES,
     REQUESTS,
     authenticated,
     call,
     everything_from,
     example_of,
-    frame,
     listeners,
     server_of,
 )
 from proxy import Proxy, before_nodes, tap
+from secured import GREETING_BYTES, PROOF_BYTES, Secured, frame
 
 from shardline import AuthenticationError
 from shardline.cli.coordinator import coordinator
@@ -80,16 +78,18 @@ def test_nothing_is_served_without_the_right_token(healthy: Cluster, run: str, r
         with pytest.raises(AuthenticationError, match="another token"):
             call(port, wrong, request, Done)
     # A stranger need not be as polite as our client, which stops when the server's proof fails.
-    for instead_of_proof in (b"", bytes(GREETING_BYTES + PROOF_BYTES)):
+    for instead_of_proof in (b"", bytes(1 + PROOF_BYTES)):
         with socket.create_connection(("127.0.0.1", port), PATIENCE) as sock:
-            sock.sendall(instead_of_proof + frame(msgspec.msgpack.encode(request)))
-            assert everything_from(sock)[GREETING_BYTES:] in (b"", bytes(PROOF_BYTES))
+            sock.recv(GREETING_BYTES, socket.MSG_WAITALL)
+            stranger = Secured.after_greeting(sock, is_server=False)
+            stranger.sendall(instead_of_proof + frame(msgspec.msgpack.encode(request)))
+            assert everything_from(stranger) in (b"", bytes(PROOF_BYTES))
 
 
 @every_request
 def test_a_job_may_ask_only_what_is_listed(healthy: Cluster, run: str, role: str, kind: Any) -> None:
     with authenticated(server_of(healthy, role)[1], job_token(healthy.token)) as sock:
-        sock.sendall(sock.frame(msgspec.msgpack.encode(example_of(kind))))
+        sock.sendall(frame(msgspec.msgpack.encode(example_of(kind))))
         reply = sock.recv(1 << 16)
     assert reply
     assert (b"operator's token" not in reply) == (kind.__name__ in FOR_JOBS[role])
@@ -104,11 +104,12 @@ def test_a_job_cannot_claim_to_be_the_operator(healthy: Cluster, monkeypatch: py
 def test_a_proof_cannot_be_replayed(healthy: Cluster) -> None:
     address = "127.0.0.1", server_of(healthy, "node")[1]
     with socket.create_connection(address) as first, socket.create_connection(address) as second:
-        answer, _ = handshake._answer(healthy.token, first.recv(GREETING_BYTES, socket.MSG_WAITALL), b"")
-        for sock in (first, second):
-            sock.sendall(answer)
-        assert any(everything_from(first))
-        assert everything_from(second)[GREETING_BYTES:] == bytes(PROOF_BYTES)
+        (greeting,) = {sock.recv(GREETING_BYTES, socket.MSG_WAITALL) for sock in (first, second)}
+        ends = [Secured.after_greeting(sock, is_server=False) for sock in (first, second)]
+        for end in ends:
+            end.sendall(b"\0" + handshake._prove(healthy.token, b"client", greeting + b"\0" + ends[0].binding))
+        assert any(everything_from(ends[0]))
+        assert everything_from(ends[1]) == bytes(PROOF_BYTES)
 
 
 def test_the_job_token_is_enough_to_train_and_no_more(healthy: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -165,7 +166,7 @@ def test_tokens_are_not_on_the_wire_nor_in_command_lines_or_logs(
 ) -> None:
     seen = tap(monkeypatch)
     before_nodes(cluster)
-    cluster.store = f"shardline://{cluster.closing(Proxy(server_of(cluster, 'coordinator')[1])).address}"
+    cluster.store = f"shardline://{cluster.closing(Proxy(server_of(cluster, 'coordinator')[1], cluster.token)).address}"
     with cluster.launch("run", 2) as job:
         job.commit(1)
     cluster.assert_restores("run", 1)

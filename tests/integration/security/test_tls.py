@@ -23,9 +23,10 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from harness import PATIENCE, Cluster, eventually, tensor_of
-from intruder import GREETING_BYTES, PROOF_BYTES, call, example_of, server_of
+from harness import PATIENCE, Cluster, eventually, in_background, tensor_of
+from intruder import call, example_of, server_of
 from proxy import before_nodes, tap
+from secured import GREETING_BYTES, PROOF_BYTES, Middle, Secured
 
 from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
 from shardline.catalog.gateway import Gateway
@@ -37,15 +38,13 @@ from shardline.native.openssl import Context
 from shardline.protocol.messages import Done, Failure, Message
 from shardline.protocol.peer_api import IsWarm, Warm
 from shardline.rpc.auth.handshake import greet_server
-from shardline.rpc.auth.tags import Tagger
-from shardline.rpc.auth.tls import etcd_context
+from shardline.rpc.auth.tls import Tls, etcd_context
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
 from shardline.rpc.config import parse_address
 from shardline.rpc.connection import Connection
 from shardline.rpc.host_channel import agent_traffic
 from shardline.rpc.server import serve
-from shardline.rpc.streams import TlsStream
 from shardline.runtime.tasks import TaskScope
 
 PAGE = (Path(__file__).parents[3] / "docs/security.md").read_text()
@@ -63,7 +62,7 @@ def folders(tmp_path_factory: pytest.TempPathFactory) -> dict[str, str]:
             subprocess.run(["sh", "-ec", script], cwd=home, env=env, check=True, capture_output=True)
             made[name] = str(home / name)
     shutil.copy(Path(made["server"], "ca.pem"), made["impostor"])
-    return made | {"": ""}
+    return made | {"": "", "off": "off"}
 
 
 @pytest.fixture
@@ -104,7 +103,7 @@ def with_echo_server(server: str, talk: Callable[[str], Awaitable[None]]) -> Non
 
 def test_saves_and_restores_work_and_show_nothing_on_the_wire(secure: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     seen = tap(monkeypatch)
-    before_nodes(secure)
+    before_nodes(secure, can_read=False)
     whole = tensor_of(1, (2000, 3000))
     with secure.launch("secret-run", 4) as job:
         job.commit(1, whole)
@@ -118,11 +117,15 @@ def test_saves_and_restores_work_and_show_nothing_on_the_wire(secure: Cluster, m
     assert not any(word in wire for word in (b"secret-run", b"PutFragment", *(row[:4].tobytes() for row in whole[:9])))
     for role in ("node", "coordinator", "agent"):
         _, port = server_of(secure, role, "reader-0")
-        with mock.patch.dict(os.environ, SHARDLINE_TLS=""), pytest.raises(AuthenticationError, match="uses TLS"):
+        with (
+            mock.patch.dict(os.environ, SHARDLINE_TLS=""),
+            pytest.raises(AuthenticationError, match="demands a certificate"),
+        ):
             call(port, secure.token, example_of(IsWarm), Warm)
 
 
-def test_any_size_crosses_and_one_connection_serves_for_all(folders: dict[str, str]) -> None:
+@pytest.mark.parametrize(("server", "own"), [("server", "job"), ("", ""), ("off", "off"), ("", "off")])
+def test_any_size_crosses_and_one_connection_serves_for_all(folders: dict[str, str], server: str, own: str) -> None:
     """Around the size of a record, where the rest of one waits in OpenSSL and not in the kernel."""
     sizes = [0, 1, 101, *range(16_300, 16_500, 7), 40_000, 1 << 19, 30_000_001]
 
@@ -136,19 +139,20 @@ def test_any_size_crosses_and_one_connection_serves_for_all(folders: dict[str, s
                 await asyncio.sleep(0.01)
 
     spy = mock.patch("shardline.rpc.client.greet_server", wraps=greet_server)
-    with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["job"]), spy as greetings:
-        with_echo_server(folders["server"], talk)
+    with mock.patch.dict(os.environ, SHARDLINE_TLS=folders[own]), spy as greetings:
+        with_echo_server(folders[server], talk)
     assert greetings.call_count == 1
 
 
 @pytest.mark.parametrize(
     ("server", "client", "token", "complaint"),
     [
-        ("server", "", "token", "uses TLS. Set SHARDLINE_TLS"),
-        ("", "job", "token", "does not use TLS"),
+        ("server", "", "token", "demands a certificate. Set SHARDLINE_TLS"),
+        ("", "job", "token", "has no certificate"),
         ("server", "impostor", "token", "certificate.*unknown ca"),
         ("impostor", "job", "token", "certificate verify failed"),
         ("server", "job", "wrong", "another token"),
+        ("", "", "wrong", "another token"),
     ],
 )
 def test_a_mismatch_is_named(folders: dict[str, str], server: str, client: str, token: str, complaint: str) -> None:
@@ -162,19 +166,14 @@ def test_a_mismatch_is_named(folders: dict[str, str], server: str, client: str, 
         with_echo_server(folders[server], talk)
 
 
-@pytest.mark.parametrize(("middle", "gets_in"), [("job", False), ("server", True)])
-def test_a_certificate_is_not_enough_to_sit_in_the_middle(folders: dict[str, str], middle: str, gets_in: bool) -> None:
-    """With the server's own key the relay does work, which shows that it is a fair try."""
-    as_server, as_client = (python_context(folders[middle], each) for each in (True, False))
+@pytest.mark.parametrize(("middle", "token"), [("job", None), ("server", None), ("job", "token")])
+def test_a_certificate_is_not_enough_to_sit_in_the_middle(folders: dict[str, str], middle: str, token: str) -> None:
+    """Not even the server's own is. With the token the relay does work, which shows that it is a fair try."""
     server_proofs = []
 
     def relay(listener: socket.socket, address: str) -> None:
-        with listener.accept()[0] as victim, socket.create_connection(("127.0.0.1", int(address[10:]))) as server:
-            victim.sendall(server.recv(GREETING_BYTES))
-            with as_server.wrap_socket(victim, server_side=True) as near, as_client.wrap_socket(server) as far:
-                near.sendall(far.recv(GREETING_BYTES))
-                far.sendall(near.recv(GREETING_BYTES + PROOF_BYTES))
-                server_proofs.append(far.recv(PROOF_BYTES))
+        with listener.accept()[0] as victim, socket.create_connection(parse_address(address)) as server:
+            server_proofs.append(Middle(victim, server, tls=Tls(Path(folders[middle]), False)).answer_server(token))
 
     async def talk(address: str) -> None:
         with socket.create_server(("127.0.0.1", 0)) as listener:
@@ -184,11 +183,11 @@ def test_a_certificate_is_not_enough_to_sit_in_the_middle(folders: dict[str, str
 
     with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["job"]):
         with_echo_server(folders["server"], talk)
-    assert [any(proof) for proof in server_proofs] == [gets_in]
+    assert [any(proof) for proof in server_proofs] == [bool(token)]
 
 
 @pytest.mark.parametrize("flaw", ["none", "no certificate", "TLS 1.2"])
-def test_a_server_greets_only_a_client_with_a_certificate_and_tls_1_3(folders: dict[str, str], flaw: str) -> None:
+def test_a_server_answers_only_a_client_with_a_certificate_and_tls_1_3(folders: dict[str, str], flaw: str) -> None:
     context = python_context(folders["job"], is_server=False)
     if flaw == "no certificate":
         context = ssl.create_default_context(cafile=Path(folders["job"], "ca.pem"))
@@ -196,15 +195,16 @@ def test_a_server_greets_only_a_client_with_a_certificate_and_tls_1_3(folders: d
     elif flaw == "TLS 1.2":
         context.maximum_version = ssl.TLSVersion.TLSv1_2
 
-    def is_greeted(address: str) -> bool:
+    def is_answered(address: str) -> bool:
         with socket.create_connection(parse_address(address), PATIENCE) as plain:
             plain.recv(GREETING_BYTES)
             with contextlib.suppress(OSError), context.wrap_socket(plain) as secured:
-                return bool(secured.recv(GREETING_BYTES))
+                secured.sendall(bytes(1 + PROOF_BYTES))
+                return secured.recv(PROOF_BYTES) == bytes(PROOF_BYTES)
         return False
 
     async def talk(address: str) -> None:
-        assert await asyncio.to_thread(is_greeted, address) == (flaw == "none")
+        assert await asyncio.to_thread(is_answered, address) == (flaw == "none")
 
     with_echo_server(folders["server"], talk)
 
@@ -241,7 +241,8 @@ def test_a_stranger_cannot_choose_a_costly_group_at_a_member(folders: dict[str, 
 
 
 @pytest.mark.parametrize("harm", ["a flipped bit", "a cut"])
-def test_a_payload_that_is_harmed_on_its_way_is_an_error(folders: dict[str, str], harm: str) -> None:
+@pytest.mark.parametrize("certificates", ["server", ""])
+def test_a_payload_that_is_harmed_on_its_way_is_an_error(folders: dict[str, str], harm: str, certificates: str) -> None:
     async def talk(address: str) -> None:
         async def pass_on(source: asyncio.StreamReader, target: asyncio.StreamWriter, harm_at: float) -> None:
             with contextlib.closing(target), contextlib.suppress(OSError):
@@ -264,8 +265,8 @@ def test_a_payload_that_is_harmed_on_its_way_is_an_error(folders: dict[str, str]
                 await client.call(detour, request, Done, payload=sent, into=back, silence_seconds=PATIENCE)
         assert back[:2_000_000] == sent[:2_000_000] and not any(back[3_000_000:])
 
-    with mock.patch.dict(os.environ, SHARDLINE_TLS=folders["job"]):
-        with_echo_server(folders["server"], talk)
+    with mock.patch.dict(os.environ, SHARDLINE_TLS=folders[certificates]):
+        with_echo_server(folders[certificates], talk)
 
 
 @contextlib.asynccontextmanager
@@ -283,7 +284,7 @@ async def accepted(folders: dict[str, str]) -> AsyncIterator[tuple[Connection, s
 
 
 def our_context(folder: str) -> Context:
-    return Context(Path(folder, "ca.pem"), Path(folder, "cert.pem"), Path(folder, "key.pem"))
+    return Tls(Path(folder), False).context(is_server=True)
 
 
 def test_a_request_whose_client_left_long_ago_looks_late(folders: dict[str, str]) -> None:
@@ -327,7 +328,7 @@ def test_a_buffer_is_freed_without_the_cycle_collector(folders: dict[str, str], 
 
     async def run() -> None:
         async with accepted(folders) as (ours, theirs):
-            sender = threading.Timer(0.1, theirs.sendall, [bytes(size) + Tagger(bytes(32)).tag(bytes(size))])
+            sender = threading.Timer(0.1, theirs.sendall, [bytes(size)])
             sender.start() if mishap == "a wait" else theirs.close()
             buffer, ours.unread = np.empty(size, np.uint8), size
             reference = weakref.ref(buffer)
@@ -346,22 +347,43 @@ def test_a_buffer_is_freed_without_the_cycle_collector(folders: dict[str, str], 
 
 
 def test_a_flood_of_key_updates_does_not_hold_the_event_loop(folders: dict[str, str]) -> None:
-    """Only our own session can be made to send them, since Python's `ssl` has no call for that."""
-    near, far = socket.socketpair()
-    with near, far:
-        client, server = (TlsStream(end, our_context(folders["job"]), end is far).session for end in (near, far))
-        for session in (client, server) * 2:
-            with contextlib.suppress(BlockingIOError):
-                session.shake_hands()
-        for _ in range(20):
-            assert client._library.SSL_key_update(ctypes.c_void_p(client._handle), 0)
-            client.shake_hands()
-        client.write(memoryview(b"hello"))
-        into = memoryview(bytearray(5))
-        for _ in range(20):
-            with pytest.raises(BlockingIOError):
-                server.read(into)
-        assert server.read(into) == 5 and into.tobytes() == b"hello"
+    """Python's `ssl` cannot send them, so the client is the system's OpenSSL. No read may take in all of them."""
+    library = ctypes.CDLL("libssl.so.3")
+    library.TLS_method.restype = library.SSL_CTX_new.restype = library.SSL_new.restype = ctypes.c_void_p
+    client = ctypes.c_void_p(
+        library.SSL_new(ctypes.c_void_p(library.SSL_CTX_new(ctypes.c_void_p(library.TLS_method()))))
+    )
+
+    def flood() -> None:
+        assert library.SSL_set_fd(client, theirs.fileno()) == library.SSL_connect(client) == 1
+        for _ in range(2000):
+            assert library.SSL_key_update(client, 0) == library.SSL_do_handshake(client) == 1
+        library.SSL_write(client, b"hello", 5)
+
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname()) as theirs,
+        listener.accept()[0] as ours,
+    ):
+        theirs.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        flooding, server = in_background(flood), Secured.after_greeting(ours, is_server=True)
+        flooding.result()
+        with pytest.raises(BlockingIOError):
+            server._stream.receive()
+        assert server.read(5) == b"hello"
+
+
+def test_a_connection_that_has_carried_too_much_for_one_key_is_replaced(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def talk(address: str) -> None:
+        with contextlib.closing(Client("token")) as client:
+            for _ in range(4):
+                payload = memoryview(bytearray(300))
+                await client.call(address, Failure("300", ""), Done, payload=payload, into=payload)
+
+    monkeypatch.setattr("shardline.rpc.connection._KEY_BYTES_MAX", 1000)
+    with mock.patch("shardline.rpc.client.greet_server", wraps=greet_server) as greetings:
+        with_echo_server("", talk)
+    assert greetings.call_count == 2
 
 
 def test_a_weak_key_is_refused_whatever_the_system_allows(tmp_path: Path, folders: dict[str, str]) -> None:

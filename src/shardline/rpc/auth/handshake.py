@@ -1,34 +1,31 @@
 """Both ends prove that they hold the same token, which itself is never sent.
 
-The server's greeting says whether it uses TLS, so that the client can explain a mismatch. If it does, the handshake
-starts again inside TLS. The client's greeting says which of the two tokens it holds.
+The server greets in clear text, so that a client of any release can explain a mismatch. TLS follows, in which nobody
+need have a certificate that the other trusts. The client then says which kind of token it holds, and proves it. The
+server proves it too, and says who it is, so the client sends no request to another server than the one that it meant.
 
-A stranger who listens on a port that the store calls can pass both proofs on to a real server. That gains it nothing.
-It lacks the keys that both ends derive from the token and the greetings, so it can add or change no frame. The server's
-first frame says who it is, so the client sends no request to another server than the one that it meant.
+Each proof covers the greetings and a secret of this one session (RFC 9266). So a stranger who listens on a port that
+the store calls gains nothing. If it passes the bytes on, it cannot read or change them. If it ends TLS itself, its two
+sessions differ, and a proof from one is wrong in the other.
 
-Another job has the token, and so those keys too. The server therefore signs its first frame, which also begins a key
-exchange (X25519). All later frames have keys that depend on that exchange, so a job can neither pass for a server, nor
-pass a real server's signature on and then change frames.
+Another job has the token, and could make the server's proof. So the server also signs, with a key that jobs lack.
 
 If either end has a run token, both use the secret that all such tokens share, and the client's last frame proves which
 runs it may ask about.
 """
 
 import hmac
-import os
 import struct
 import zlib
 from collections.abc import Collection
 
 import msgspec
-from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 
 from shardline.errors import AuthenticationError, VersionError
 from shardline.limits import KIB
 from shardline.native.openssl import CertificateRefusedError
 from shardline.protocol import PROTOCOL_VERSION
-from shardline.protocol.messages import Credential, Done, Identity
+from shardline.protocol.messages import Credential, Identity
 from shardline.rpc.auth.names import ServerKey, agent_name, signer_of
 from shardline.rpc.auth.run_tokens import check_credential, credential, is_run_token, scope_of, shared_secret
 from shardline.rpc.auth.tls import TLS_VARIABLE, Tls
@@ -37,57 +34,57 @@ from shardline.rpc.config import Tokens, split_named
 from shardline.rpc.connection import Connection
 
 _MAGIC = b"shardline"
-_GREETING = struct.Struct(f"<{len(_MAGIC)}sHB11s")  # magic, version, what the sender says of itself, nonce
+_GREETING = struct.Struct(f"<{len(_MAGIC)}sHB11x")  # magic, version, what the server says of itself
 _CHECKED_BYTES = _GREETING.size + 4
-"""A CRC-32 follows each greeting. Without it, a damaged bit would look like another token or release, and end a job."""
-_FLAG, _FOR_RUNS = 1, 2
-"""The bits of what a sender says. The first is that a server uses TLS, or that a client is a job."""
-_PROOF_BYTES = _SHARE_BYTES = 32
-_DAMAGED = "the handshake was damaged on its way"
-_IDENTITY_DECODER, _DONE_DECODER = msgspec.msgpack.Decoder(Identity), msgspec.msgpack.Decoder(Done)
-_CREDENTIAL_DECODER = msgspec.msgpack.Decoder(Credential)
+"""A CRC-32 follows the greeting. Without it, a damaged bit would look like another token or release, and end a job."""
+_FLAG, _FOR_RUNS, _CLEAR_PAYLOADS = 1, 2, 4
+"""The bits of what an end says. The first is that a server demands certificates, or that a client is a job."""
+_PROOF_BYTES = 32
+_IDENTITY_DECODER, _CREDENTIAL_DECODER = msgspec.msgpack.Decoder(Identity), msgspec.msgpack.Decoder(Credential)
 
 
-async def greet_server(connection: Connection, token: str, tls: Tls | None, address: str, role: str = "") -> None:
+async def greet_server(connection: Connection, token: str, tls: Tls, address: str, role: str = "") -> None:
     """The server must have this role, and the name that is in the address, if any."""
     wanted, address = Identity(role, split_named(address)[0]), split_named(address)[1]
-    heard, certificate = bytes(await connection.read(_CHECKED_BYTES)), b""
-    magic, version, says, nonce = _GREETING.unpack_from(heard)
-    uses_tls = says & _FLAG
+    theirs = _check_greeting(heard := bytes(await connection.read(_CHECKED_BYTES)), address)
+    job_token(token)  # This explains a token of an earlier release, which the server could only call wrong.
+    if theirs & _FLAG and not tls.folder:
+        raise AuthenticationError(f"{address} demands a certificate. Set {TLS_VARIABLE} to a folder of certificates.")
+    if tls.folder and not theirs & _FLAG:
+        raise AuthenticationError(f"{address} has no certificate, but {TLS_VARIABLE} is set here.")
+    is_for_runs = is_run_token(token) or bool(theirs & _FOR_RUNS and not is_guest_token(token))
+    ours = bytes([(_FOR_RUNS if is_for_runs else is_job_token(token)) | _CLEAR_PAYLOADS * tls.allows_clear_payloads])
+    secret = shared_secret(token) if is_for_runs else token
+    try:
+        said = heard + ours + await connection.start_tls(tls.context(is_server=False), is_server=False)
+        await connection.write(ours + _prove(secret, b"client", said))
+        proof = await connection.read(_PROOF_BYTES)
+    except CertificateRefusedError as error:
+        if not tls.folder:
+            raise
+        raise AuthenticationError(f"TLS with {address} failed over a certificate: {error}") from error
+    if not hmac.compare_digest(proof, _prove(secret, b"server", said)):
+        if any(proof):  # a server that refuses sends zeros
+            raise ConnectionError("what answers at its address cannot prove the token")
+        raise AuthenticationError(f"{address} has another token than the one in SHARDLINE_TOKEN.")
+    require_identity(found := await connection.receive(_IDENTITY_DECODER, 4 * KIB), wanted)
+    _require_signer(signer_of(found.proof, said := _with_identity(said, found)), wanted, token)
+    if is_for_runs:
+        await connection.send(credential(token, said))
+    connection.has_clear_payloads = bool(ours[0] & theirs & _CLEAR_PAYLOADS)
+
+
+def _check_greeting(heard: bytes, address: str) -> int:
+    """Return what the server says of itself."""
+    magic, version, says = _GREETING.unpack_from(heard)
     if magic != _MAGIC:
         raise ConnectionError("that is not a Shardline server")
-    is_ours = heard.endswith(_checksum(_GREETING.pack(magic, PROTOCOL_VERSION, says, nonce)))
-    if is_ours != (version == PROTOCOL_VERSION):
-        raise ConnectionError(_DAMAGED)
-    if not is_ours:
+    as_ours = heard[: len(_MAGIC)] + PROTOCOL_VERSION.to_bytes(2, "little") + heard[len(_MAGIC) + 2 : _GREETING.size]
+    if heard.endswith(_checksum(as_ours)) != (version == PROTOCOL_VERSION):
+        raise ConnectionError("the handshake was damaged on its way")
+    if version != PROTOCOL_VERSION:
         raise VersionError(f"{address} speaks protocol {version}, and this release speaks {PROTOCOL_VERSION}.")
-    job_token(token)  # This explains a token of an earlier release, which the server could only call wrong.
-    if uses_tls and not tls:
-        raise AuthenticationError(f"{address} uses TLS. Set {TLS_VARIABLE} to a folder of certificates.")
-    if tls and not uses_tls:
-        raise AuthenticationError(f"{address} does not use TLS, but {TLS_VARIABLE} is set here.")
-    if tls:
-        try:
-            certificate = await connection.start_tls(tls.context, is_server=False)
-            heard = bytes(await connection.read(_CHECKED_BYTES))
-        except CertificateRefusedError as error:
-            raise AuthenticationError(f"TLS with {address} failed over a certificate: {error}") from error
-    own, is_for_runs = token, is_run_token(token) or bool(says & _FOR_RUNS and not is_guest_token(token))
-    token = shared_secret(own) if is_for_runs else own
-    answer, said = _answer(token, heard, certificate, is_for_runs)
-    await connection.write(memoryview(answer))
-    if not hmac.compare_digest(proof := await connection.read(_PROOF_BYTES), _derive(token, b"server", said)):
-        if any(proof):  # a server that refuses sends zeros
-            raise ConnectionError(_DAMAGED)
-        raise AuthenticationError(f"{address} has another token than the one in SHARDLINE_TOKEN.")
-    connection.use_keys(_derive(token, b"to server", said), _derive(token, b"to client", said))
-    require_identity(found := await connection.receive(_IDENTITY_DECODER, 4 * KIB), wanted)
-    _require_signer(signer_of(found.proof, said := _with_identity(said, found)), wanted, own)
-    secret = X25519PrivateKey.generate()
-    said += (share := secret.public_key().public_bytes_raw()) + _exchange(secret, found.share)
-    await connection.write(memoryview(share))
-    connection.use_keys(_derive(token, b"on to server", said), _derive(token, b"on to client", said))
-    await connection.send(credential(own, said) if is_for_runs else Done())
+    return int(says)
 
 
 def _require_signer(signer: bytes | None, wanted: Identity, token: str) -> None:
@@ -106,48 +103,35 @@ def require_identity(found: Identity, wanted: Identity) -> None:
 
 
 async def greet_client(
-    connection: Connection, tokens: Tokens, tls: Tls | None, identity: Identity, key: ServerKey | None = None
+    connection: Connection, tokens: Tokens, tls: Tls, identity: Identity, key: ServerKey | None = None
 ) -> None:
     """A server with the operator's token signs with the store's key."""
     key = key or (store_key(tokens) if isinstance(tokens, str) and not is_job_token(tokens) else None)
-    ours = _greeting((tls is not None) | _FOR_RUNS * any(map(is_run_token, _listed(tokens))))
-    ours += _checksum(ours)
-    await connection.write(memoryview(ours))
-    if tls:
-        await connection.start_tls(tls.context, is_server=True)
-        await connection.write(memoryview(ours))
-    answer = bytes(await connection.read(_CHECKED_BYTES + _PROOF_BYTES))
-    theirs, proof = answer[: _GREETING.size], answer[_CHECKED_BYTES:]
-    if answer[_GREETING.size : _CHECKED_BYTES] != _checksum(theirs + proof):
-        raise ConnectionError(_DAMAGED)
-    _, _, says, _ = _GREETING.unpack(theirs)
-    # With our certificate in it, a proof is no use to a man in the middle who has another from the same authority.
-    said = ours + theirs + (tls.certificate if tls else b"")
-    listed = [job_token(tokens)] if isinstance(tokens, str) and says else _listed(tokens)
-    if says & _FOR_RUNS:
+    ours = bool(tls.folder) | _FOR_RUNS * any(map(is_run_token, _listed(tokens)))
+    ours |= _CLEAR_PAYLOADS * tls.allows_clear_payloads
+    await connection.write(greeting := _greeting(ours))
+    binding = await connection.start_tls(tls.context(is_server=True), is_server=True)
+    answer = bytes(await connection.read(1 + _PROOF_BYTES))
+    theirs, proof, said = answer[0], answer[1:], greeting + answer[:1] + binding
+    listed = [job_token(tokens)] if isinstance(tokens, str) and theirs & (_FLAG | _FOR_RUNS) else _listed(tokens)
+    if theirs & _FOR_RUNS:
         known = {shared_secret(each): each for each in listed if not is_guest_token(each)}
     else:
         known = {each: each for each in listed}
-    token = next((each for each in known if hmac.compare_digest(proof, _derive(each, b"client", said))), "")
-    # A client with a wrong proof gets nothing derived from the token, so it cannot test guesses offline.
-    await connection.write(memoryview(_derive(token, b"server", said) if token else bytes(_PROOF_BYTES)))
-    if not token:
+    secret = next((each for each in known if hmac.compare_digest(proof, _prove(each, b"client", said))), "")
+    if (
+        not secret
+    ):  # A client with a wrong proof gets nothing derived from the token, so it cannot test guesses offline.
+        await connection.write(bytes(_PROOF_BYTES))
         raise ConnectionRefusedError("wrong token")
-    connection.use_keys(_derive(token, b"to client", said), _derive(token, b"to server", said))
-    secret = X25519PrivateKey.generate()
-    identity = Identity(identity.role, identity.name, share=secret.public_key().public_bytes_raw())
+    await connection.write(_prove(secret, b"server", said), has_more=True)
     said = _with_identity(said, identity)
-    identity.proof = key.prove(said) if key else b""
-    await connection.send(identity)
-    said += (share := bytes(await connection.read(_SHARE_BYTES))) + _exchange(secret, share)
-    connection.use_keys(_derive(token, b"on to client", said), _derive(token, b"on to server", said))
-    # Until the client's last frame comes, the proof may be one that a stranger has borrowed.
-    if says & _FOR_RUNS:
-        connection.scope = check_credential(await connection.receive(_CREDENTIAL_DECODER, 2 * KIB), said, known[token])
+    await connection.send(Identity(identity.role, identity.name, key.prove(said) if key else b""))
+    if theirs & _FOR_RUNS:
+        connection.scope = check_credential(await connection.receive(_CREDENTIAL_DECODER, 2 * KIB), said, known[secret])
     else:
-        await connection.receive(_DONE_DECODER, KIB)
-        connection.scope, connection.is_operator = scope_of(token), not is_job_token(token)
-    connection.token = known[token]
+        connection.scope, connection.is_operator = scope_of(secret), not is_job_token(secret)
+    connection.token, connection.has_clear_payloads = known[secret], bool(ours & theirs & _CLEAR_PAYLOADS)
 
 
 def _listed(tokens: Tokens) -> Collection[str]:
@@ -156,31 +140,16 @@ def _listed(tokens: Tokens) -> Collection[str]:
 
 def _with_identity(said: bytes, identity: Identity) -> bytes:
     """Return what the server signs."""
-    return msgspec.msgpack.encode([said, identity.role, identity.name, identity.share])
-
-
-def _exchange(secret: X25519PrivateKey, share: bytes) -> bytes:
-    try:
-        return secret.exchange(X25519PublicKey.from_public_bytes(share))
-    except ValueError as error:
-        raise ConnectionError(_DAMAGED) from error
+    return msgspec.msgpack.encode([said, identity.role, identity.name])
 
 
 def _greeting(says: int) -> bytes:
-    return _GREETING.pack(_MAGIC, PROTOCOL_VERSION, says, os.urandom(11))
-
-
-def _answer(token: str, heard: bytes, certificate: bytes, is_for_runs: bool = False) -> tuple[bytes, bytes]:
-    """Return the client's greeting with its proof, and all that the proof covers."""
-    ours = _greeting(_FOR_RUNS if is_for_runs else is_job_token(token))
-    proof = _derive(token, b"client", said := heard + ours + certificate)
-    return ours + _checksum(ours + proof) + proof, said
+    return (greeting := _GREETING.pack(_MAGIC, PROTOCOL_VERSION, says)) + _checksum(greeting)
 
 
 def _checksum(data: bytes) -> bytes:
     return zlib.crc32(data).to_bytes(4, "little")
 
 
-def _derive(token: str, purpose: bytes, said: bytes) -> bytes:
-    """Return a proof or a key. No purpose begins with another, so a proof tells nothing about a key."""
-    return hmac.digest(token.encode(), purpose + said, "sha256")
+def _prove(token: str, end: bytes, said: bytes) -> bytes:
+    return hmac.digest(token.encode(), end + said, "sha256")

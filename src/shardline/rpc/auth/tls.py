@@ -1,8 +1,7 @@
-"""Certificates. A folder holds three files: ca.pem, cert.pem and key.pem."""
+"""What an end shows and demands in TLS. A user's folder holds three files: ca.pem, cert.pem and key.pem."""
 
 import contextlib
 import os
-import re
 import ssl
 from collections.abc import Iterator
 from functools import cache
@@ -11,38 +10,50 @@ from typing import NamedTuple
 
 from shardline.errors import InvalidInputError
 from shardline.native.openssl import Context
+from shardline.rpc.auth.certificate import throwaway_certificate
 
-# TLS keeps checkpoints from those who can watch the network. It is off because it needs certificates, and costs speed:
-# an agent took 3.4 GB/s from a peer with it, and 5.0 without. Turn it on unless you trust the network and every
-# user of its machines. The second variable gives etcd another authority, which is needed only where jobs can reach an
-# etcd that you started yourself. See journal/security.md and journal/the-pump.md.
+# The first variable names a folder of certificates, which all ends must then have as well as the token. The second
+# gives etcd another authority, which is needed only where jobs can reach an etcd that you started yourself.
 TLS_VARIABLE, ETCD_TLS_VARIABLE = "SHARDLINE_TLS", "SHARDLINE_ETCD_TLS"
+# In place of a folder, this sends payloads in clear text to an end that has it too. That spares each end about 0.2 s of
+# CPU a GB, but whoever can watch the network then reads checkpoints, and whoever can change packets forges them. Use it
+# only if you trust the network and every user of its machines. See journal/encrypted-by-default.md.
+OFF = "off"
 CHEAP_GROUP = "prime256v1"
 """A server must name its groups, or a stranger could choose a costly one. Python's `ssl` takes only one, and all
 clients have this, which is P-256."""
 
 
 class Tls(NamedTuple):
-    context: Context
-    certificate: bytes
-    """Our own, as a peer sees it."""
+    folder: Path | None
+    """None if the user has no certificates."""
+    allows_clear_payloads: bool
+
+    def context(self, is_server: bool) -> Context:
+        return _with_certificates(self.folder) if self.folder else _without_certificates(is_server)
 
 
 def tls_environment() -> dict[str, str]:
     """The variables that are set, in a form that means the same to a child with another working directory."""
-    names = TLS_VARIABLE, ETCD_TLS_VARIABLE
-    return {name: os.path.abspath(folder) for name in names if (folder := os.environ.get(name))}
+    values = {name: os.environ.get(name) for name in (TLS_VARIABLE, ETCD_TLS_VARIABLE)}
+    return {name: value if value == OFF else os.path.abspath(value) for name, value in values.items() if value}
 
 
-def tls_from_environment() -> Tls | None:
-    folder = tls_environment().get(TLS_VARIABLE)
-    return _between_roles(Path(folder)) if folder else None
+def tls_from_environment() -> Tls:
+    """Raise if the user's certificates are bad."""
+    value = tls_environment().get(TLS_VARIABLE)
+    if folder := _as_folder(value):
+        _with_certificates(folder)
+    return Tls(folder, allows_clear_payloads=value == OFF)
 
 
 def etcd_tls_folder() -> Path | None:
-    folders = tls_environment()
-    folder = folders.get(ETCD_TLS_VARIABLE) or folders.get(TLS_VARIABLE)
-    return Path(folder) if folder else None
+    values = tls_environment()
+    return _as_folder(values.get(ETCD_TLS_VARIABLE) or values.get(TLS_VARIABLE))
+
+
+def _as_folder(value: str | None) -> Path | None:
+    return Path(value) if value and value != OFF else None
 
 
 @cache
@@ -59,12 +70,19 @@ def etcd_context(folder: Path, protocol: ssl._SSLMethod) -> ssl.SSLContext:
 
 
 @cache
-def _between_roles(folder: Path) -> Tls:
-    """No host name is checked, since agents' addresses change. The token's proof is bound to the certificate."""
+def _with_certificates(folder: Path) -> Context:
+    """No host name is checked, since agents' addresses change. The token's proof is bound to the session."""
     with _loading(folder):
-        context = Context(folder / "ca.pem", folder / "cert.pem", folder / "key.pem")
-    chain = re.findall(r"-+BEGIN CERTIFICATE-+.*?-+END CERTIFICATE-+", (folder / "cert.pem").read_text(), re.DOTALL)
-    return Tls(context, ssl.PEM_cert_to_DER_cert(chain[0]))
+        (context := Context()).show_and_demand(folder / "ca.pem", folder / "cert.pem", folder / "key.pem")
+    return context
+
+
+@cache
+def _without_certificates(is_server: bool) -> Context:
+    context = Context()
+    if is_server:
+        context.show(*throwaway_certificate())
+    return context
 
 
 @contextlib.contextmanager
@@ -73,6 +91,5 @@ def _loading(folder: Path) -> Iterator[None]:
         yield
     except OSError as error:
         raise InvalidInputError(
-            f"TLS needs ca.pem, cert.pem and an unencrypted key.pem in {folder}, and OpenSSL 3, but: "
-            f"{error.strerror or error}."
+            f"TLS needs ca.pem, cert.pem and an unencrypted key.pem in {folder}, but: {error.strerror or error}."
         ) from error
