@@ -6,7 +6,7 @@
 # A trainer's pod needs the four settings marked "same" too, or it starts an agent of its own, which dies with it.
 # Give the trainers SHARDLINE_REQUIRE_SERVICE=1, so that they fail with the reason instead.
 # So that mirrors go to other racks, give each trainer its node's rack in SHARDLINE_RACK, or pass `rack=`.
-# For TLS, mount the certificates where SHARDLINE_TLS says, in both.
+# For certificates of your own, mount them where SHARDLINE_TLS says, in both.
 apiVersion: scheduling.k8s.io/v1
 kind: PriorityClass
 metadata:

@@ -128,6 +128,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Tokens, hostile input and TLS](security.md)
 - [TLS on threads](tls-on-threads.md)
 - [What a review of TLS on threads found](tls-review.md)
+- [Encrypted by default](encrypted-by-default.md)
 - [Following a run](following-a-run.md)
 - [Keeping the step that a branch starts from](branches.md)
 - [A branch that is started again](a-branch-s-rename.md)

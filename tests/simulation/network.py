@@ -184,6 +184,9 @@ class Pipe(Connection):
     def set_keepalive(self, is_on: bool) -> None:
         self.has_keepalive = is_on
 
+    def is_worn_out(self) -> bool:
+        return False
+
     def is_stale(self) -> bool:
         return bool(self._inbox)
 

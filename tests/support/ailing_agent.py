@@ -4,6 +4,7 @@ python ailing_agent.py AILMENT agent --store S --host H
 """
 
 import asyncio
+import ctypes
 import os
 import signal
 import sys
@@ -15,6 +16,7 @@ from shardline.cli import main
 from shardline.protocol.messages import Queued
 from shardline.protocol.peer_api import GetBlocks, Served
 from shardline.rpc.connection import Connection
+from shardline.rpc.pump import Outflow
 from shardline.tiers.nodes.reader import SegmentReader
 
 ailment = sys.argv.pop(1)
@@ -32,10 +34,13 @@ class Tampering:
         await self._connection.send(message, payload)
 
 
-async def trickle(connection: Connection, head: memoryview, parts: Any) -> None:
-    data = memoryview(b"".join([head, payload := b"".join(parts), connection._sent.tag(payload)]))
+async def trickle(connection: Connection, pump: Outflow) -> None:
+    """It seals the payload as usual, and then sends the records itself."""
+    stream = connection._stream
+    stream.send(b"".join(pump._parts), has_more=True)
+    data, stream._link.filled = ctypes.string_at(stream._link.buffers[2], stream._link.filled), 0
     for start in range(0, len(data), 1024):
-        await connection.write(data[start : start + 1024])
+        await asyncio.get_running_loop().sock_sendall(stream.socket, data[start : start + 1024])
         await asyncio.sleep(0.1)
 
 
@@ -51,7 +56,7 @@ async def serve_badly(peer_server: PeerServer, request: GetBlocks, connection: A
         await connection.send(Queued())
         await asyncio.sleep(0.2)
     if ailment == "crawling":
-        connection._write_payload = partial(trickle, connection)
+        connection._pump_out = partial(trickle, connection)
     if ailment == "corrupting":
         connection = Tampering(connection)
     await serve(peer_server, request, connection)

@@ -78,9 +78,26 @@ def test_a_bit_that_is_changed_in_any_slice_is_noticed(place):
             link, far.unread = near._stream._link, LARGE
             (ctypes.c_uint8 * link.filled).from_address(link.buffers[2])[place] ^= 1
             writing = asyncio.create_task(near.write(b""))
-            with pytest.raises(ConnectionError, match="TLS: .*decrypt"):
+            with pytest.raises(ConnectionError, match=r"TLS: .*decrypt"):
                 await far.receive_payload(memoryview(bytearray(LARGE)))
             await tasks.cancel_all([writing])
+
+    asyncio.run(main())
+
+
+def test_a_record_that_crawls_is_no_silence():
+    async def main():
+        with connected() as (near, far):
+            await secure(near, far)
+            near._stream.send(bytes(100), has_more=True)
+            record = ctypes.string_at(near._stream._link.buffers[2], near._stream._link.filled)
+            far.silence_seconds, before, reading = 0.2, far.bytes_moved(), asyncio.create_task(far.read(100))
+            for byte in record[:40]:
+                near._stream.socket.send(bytes([byte]))
+                await asyncio.sleep(0.01)
+            assert far.bytes_moved() > before
+            near._stream.socket.send(record[40:])
+            assert await reading == bytes(100)
 
     asyncio.run(main())
 

@@ -48,6 +48,7 @@ typedef struct {
     void *sealed;    /* The BIO that the session writes. Each record moves on to `out` at once. */
     Buffer in, out;
     int64_t sent, filled; /* The socket has yet to take the bytes of `out` between these two. */
+    int64_t moved;        /* through the socket, either way */
 } Link;
 
 typedef struct {
@@ -124,7 +125,7 @@ static int seal(Link *link, const char *bytes, int64_t size) {
 }
 
 static int flush(Link *link, int has_more) {
-    for (int64_t count; link->sent < link->filled; link->sent += count) {
+    for (int64_t count; link->sent < link->filled; link->sent += count, link->moved += count) {
         const int flags = MSG_NOSIGNAL | (has_more ? MSG_MORE : 0);
         if ((count = send(link->socket, link->out.bytes + link->sent, link->filled - link->sent, flags)) < 0) return errno;
     }
@@ -148,6 +149,7 @@ static int send_clear_slice(Link *link, Flow *flow) {
         parts[count] = (struct iovec){flow->unmoved[count].iov_base, smaller(flow->unmoved[count].iov_len, most - size)};
     const struct msghdr message = {.msg_iov = parts, .msg_iovlen = count};
     if ((size = sendmsg(link->socket, &message, MSG_NOSIGNAL | (size < flow->left ? MSG_MORE : 0))) < 0) return errno;
+    link->moved += size;
     use_up(flow, size);
     return 0;
 }
@@ -175,7 +177,9 @@ int send_bytes(Link *link, const char *bytes, int size, int has_more) {
 static int receive_clear(Link *link, char *into, int most) {
     if (held_by(link->arrived)) return openssl.BIO_read(link->arrived, into, most);
     int size = recv(link->socket, into, most, 0);
-    return size > 0 ? size : size ? -errno : -CLOSED;
+    if (size <= 0) return size ? -errno : -CLOSED;
+    link->moved += size;
+    return size;
 }
 
 /* Call this once the session has read all that had arrived. */

@@ -61,8 +61,6 @@ def limit_retransmission_pauses(sock: socket.socket) -> None:
 class Connection:
     """Any failure is an OSError, after which the connection must be closed."""
 
-    _pumped = 0
-
     def __init__(self, sock: socket.socket, silence_seconds: float) -> None:
         self._stream = Stream(sock)
         self._fd = sock.fileno()
@@ -175,7 +173,7 @@ class Connection:
 
     def is_worn_out(self) -> bool:
         """AES-GCM loses its margin of safety if one key seals much more than this (RFC 8446, section 5.5)."""
-        return self._pumped > _KEY_BYTES_MAX
+        return self._stream.moved > _KEY_BYTES_MAX
 
     def is_stale(self) -> bool:
         """An idle connection has something to read only if the peer has hung up."""
@@ -193,9 +191,9 @@ class Connection:
         return float(min(_LAST_DATA.unpack(info))) / 1000
 
     def bytes_moved(self) -> int:
-        """About how many bytes of payloads have arrived, at either end. Only the difference of two calls matters."""
+        """About how many bytes have arrived, at either end. Only the difference of two calls matters."""
         (undelivered,) = struct.unpack("i", fcntl.ioctl(self._fd, termios.TIOCOUTQ, bytes(4)))
-        return self._pumped - int(undelivered)
+        return self._stream.moved - int(undelivered)
 
     def cut(self) -> None:
         """Make the task that uses this connection fail. That task closes it."""
@@ -210,7 +208,6 @@ class Connection:
         await self._pump_in(Inflow(self._stream, into, self.has_clear_payloads, on_arrival))
 
     async def _pump_in(self, pump: Inflow) -> None:
-        self._pumped += min(len(self._ahead), pump.left)
         pump.take(self._ahead)
         if pump.left >= BULK_BYTES:
             self._stop_listening()
@@ -224,22 +221,19 @@ class Connection:
 
     async def _turn(self, pump: Inflow | Outflow) -> bool:
         """Return whether all has moved. If not, the socket must be waited for."""
-        left = pump.left
         try:
-            if left < BULK_BYTES:
+            if pump.left < BULK_BYTES:
                 pump.turn(patient=False)
             else:
                 async with self._on_thread:
                     await in_thread(pump.turn, True)
         except BlockingIOError:
             return False
-        finally:
-            self._pumped += left - pump.left
         return True
 
     async def _until_read_ahead(self) -> None:
         if self._stream.pending:
-            with contextlib.suppress(BlockingIOError):  # It was only a part of a record.
+            with contextlib.suppress(BlockingIOError):
                 self._ahead += self._stream.receive()
                 return
         if not self._is_listening:
@@ -259,8 +253,8 @@ class Connection:
         try:
             self._ahead += self._stream.receive()
             self._reading.set_result(None)
-        except BlockingIOError:
-            pass
+        except BlockingIOError:  # It was only a part of a record, but the peer is not silent.
+            self._reading.set_result(None)
         except OSError as error:
             self._reading.set_exception(error)
         except MemoryError:  # bytes may have been taken from the socket and lost, so nothing after them can be read

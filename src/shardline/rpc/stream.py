@@ -28,6 +28,7 @@ class _Link(ctypes.Structure):
         ("buffers", c_int64 * 4),
         ("sent", c_int64),
         ("filled", c_int64),
+        ("moved", c_int64),
     )
 
 
@@ -50,6 +51,11 @@ class Stream:
     @property
     def has_unsent(self) -> bool:
         return bool(self._link.filled)
+
+    @property
+    def moved(self) -> int:
+        """How many bytes the socket has taken or given. On a slow link that shows progress within a record."""
+        return int(self._link.moved)
 
     def begin_tls(self, context: Context, is_server: bool) -> None:
         self._session = Session(context, is_server)

@@ -377,10 +377,10 @@ def test_a_connection_that_has_carried_too_much_for_one_key_is_replaced(monkeypa
     async def talk(address: str) -> None:
         with contextlib.closing(Client("token")) as client:
             for _ in range(4):
-                payload = memoryview(bytearray(300))
-                await client.call(address, Failure("300", ""), Done, payload=payload, into=payload)
+                payload = memoryview(bytearray(30_000))
+                await client.call(address, Failure("30000", ""), Done, payload=payload, into=payload)
 
-    monkeypatch.setattr("shardline.rpc.connection._KEY_BYTES_MAX", 1000)
+    monkeypatch.setattr("shardline.rpc.connection._KEY_BYTES_MAX", 100_000)
     with mock.patch("shardline.rpc.client.greet_server", wraps=greet_server) as greetings:
         with_echo_server("", talk)
     assert greetings.call_count == 2

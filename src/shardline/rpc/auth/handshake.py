@@ -119,9 +119,8 @@ async def greet_client(
     else:
         known = {each: each for each in listed}
     secret = next((each for each in known if hmac.compare_digest(proof, _prove(each, b"client", said))), "")
-    if (
-        not secret
-    ):  # A client with a wrong proof gets nothing derived from the token, so it cannot test guesses offline.
+    if not secret:
+        # A client with a wrong proof gets nothing derived from the token, so it cannot test guesses offline.
         await connection.write(bytes(_PROOF_BYTES))
         raise ConnectionRefusedError("wrong token")
     await connection.write(_prove(secret, b"server", said), has_more=True)
