@@ -65,6 +65,7 @@ RUNS = {
         f"{JOB} --mbit 800 --readers 3 --workers-per-host 2", r'"restore_of_limit": \d', has_own_network=True
     ),
     "speed.data_path": Tiny("--gib 0.016 --repeats 2", '"way": "nodes"', "data_path", has_own_network=True),
+    "speed.link": Tiny("--hosts 4 --gib 0.01 --streams 2", '"each": "GB"'),
     "speed.degraded": Tiny(f"{JOB} --mbit 800 --readers 2 --fault slow", r'"restore_ratio": \d', has_own_network=True),
     "speed.dense_restore": Tiny(
         "--hosts 2 --mib 4 --runs 1", "of the hosts' links", "dense_restore", judges_speed=True, has_own_network=True
