@@ -7,7 +7,7 @@ ranks must still agree, so each of those saves a digest beside the buffer.
 
 import gc
 import hashlib
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import Any
 from weakref import WeakSet
 
@@ -60,6 +60,21 @@ class BroadcastBuffers:
             for shard in Sharder().views(name, tensors[name])
             if _is_dense(shard.data)
         }
+
+
+def count_wrappers() -> int:
+    return len(_wrappers)
+
+
+def parameters_kept_equal(group: dist.ProcessGroup | None) -> Iterator[tuple[torch.Tensor, dist.ProcessGroup]]:
+    """Yield each parameter that a wrapper keeps equal on several ranks of `group`, with the wrapper's own group."""
+    ranks = dist.distributed_c10d._world.pg_group_ranks  # It lacks the groups that have been destroyed.
+    members = ranks.get(group or dist.group.WORLD, {}).keys()  # type: ignore[arg-type]
+    for wrapper in list(_wrappers):
+        own = getattr(wrapper, "process_group", None)  # A wrapper whose constructor raised may lack attributes.
+        if own in ranks and own.size() > 1 and ranks[own].keys() <= members and hasattr(wrapper, "reducer"):
+            ignored = wrapper.parameters_to_ignore
+            yield from ((each, own) for name, each in wrapper.module.named_parameters() if name not in ignored)
 
 
 def _leads_part_of(group: dist.ProcessGroup | None, wrapper: DistributedDataParallel) -> bool:
