@@ -1,5 +1,7 @@
 /* Copies whole lists of strided boxes in one call, without the GIL. See copy.py for the table's columns. */
 
+#include "hash.h"
+
 #include <pthread.h>
 #include <setjmp.h>
 #include <signal.h>
@@ -44,8 +46,10 @@ static void stream(char *target, const char *source, int64_t size) {
 #ifdef __SSE2__
     int64_t head = -(intptr_t)target & 63;
     memcpy(target, source, head);
-    for (target += head, source += head, size -= head; size >= 64; target += 64, source += 64, size -= 64)
+    for (target += head, source += head, size -= head; size >= 64; target += 64, source += 64, size -= 64) {
+        PREFETCH_AHEAD(source);
         for (int i = 0; i < 4; i++) _mm_stream_si128((__m128i *)target + i, _mm_loadu_si128((const __m128i *)source + i));
+    }
     _mm_sfence();
 #endif
     memcpy(target, source, size);
@@ -197,50 +201,7 @@ void copy_range(const int64_t *table, int64_t rows, int dimensions, int64_t star
     }
 }
 
-/* ---- The hash of a box, as a sum over its bytes. hashing.py defines it. A box's "target" is its position. ---- */
-
-enum { BLOCK_WORDS = 1024, BLOCK_BYTES = 4 * BLOCK_WORDS };
-typedef uint32_t Word __attribute__((aligned(1), may_alias));
-
-static inline uint64_t split_mix(uint64_t number) {
-    uint64_t z = (number + 1) * 0x9E3779B97F4A7C15;
-    z = (z ^ z >> 30) * 0xBF58476D1CE4E5B9;
-    z = (z ^ z >> 27) * 0x94D049BB133111EB;
-    return z ^ z >> 31;
-}
-
-static uint32_t word_keys[BLOCK_WORDS] __attribute__((aligned(64)));
-
-static __attribute__((constructor)) void make_word_keys(void) {
-    for (int i = 0; i < BLOCK_WORDS; i++) word_keys[i] = split_mix(i) >> 32 | 1;
-}
-
-static inline uint64_t block_key(uint64_t block) { return split_mix(block + BLOCK_WORDS) | 1; }
-
-static inline uint64_t weigh_byte(const uint8_t *byte, uint64_t at) {
-    return ((uint64_t)*byte << 8 * (at % 4)) * word_keys[at / 4];
-}
-
-/* The bytes lie within one block. */
-static inline uint64_t hash_piece(const uint8_t *bytes, int64_t size, uint64_t position) {
-    uint64_t sum = 0, at = position % BLOCK_BYTES;
-    for (; size && at % 4; size--) sum += weigh_byte(bytes++, at++);
-    for (int64_t i = 0; i < size / 4; i++) sum += (uint64_t)((const Word *)bytes)[i] * word_keys[at / 4 + i];
-    for (int64_t i = size & ~3; i < size; i++) sum += weigh_byte(bytes + i, at + i);
-    return sum * block_key(position / BLOCK_BYTES);
-}
-
-#ifdef __x86_64__
-__attribute__((target_clones("avx2", "default")))
-#endif
-static uint64_t hash_bytes(const uint8_t *bytes, int64_t size, uint64_t position) {
-    uint64_t sum = 0;
-    for (int64_t piece; size; bytes += piece, position += piece, size -= piece) {
-        piece = smaller(size, BLOCK_BYTES - position % BLOCK_BYTES);
-        sum += hash_piece(bytes, piece, position);
-    }
-    return sum;
-}
+/* ---- The hash of a box, as a sum over its bytes. A box's "target" is its position. ---- */
 
 static int hash_box(const Box *box, int depth, int64_t source, int64_t position, uint64_t *sum, Clock *clock) {
     if (depth > 0) {

@@ -7,6 +7,7 @@ are equal, the stored box is the one that every rank passed. journal/comparing-i
 """
 
 import zlib
+from hashlib import blake2b
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,7 +34,7 @@ def turns_of(layout: Layout) -> Ints:
 
 def turn_at(step: int) -> int:
     """The steps are scrambled, since a job that took a snapshot at every 16th would otherwise keep to one turn."""
-    return step * 0x9E3779B97F4A7C15 % 2**64 * TURNS >> 64
+    return blake2b(str(step).encode(), digest_size=1).digest()[0] % TURNS
 
 
 def is_compared_in_parts(held: Holdings) -> Mask:

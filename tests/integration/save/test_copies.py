@@ -16,7 +16,9 @@ from torch_ranks import Remote, has_torch, on_ranks
 import shardline.torch
 from shardline import Checkpointer, InvalidInputError, Outcome, Shard
 from shardline.agent.save.host_layout import HostLayout
+from shardline.format.tables import unpack_layout
 from shardline.limits import KIB, MIB
+from shardline.plan.fingerprints import TURNS, turn_at, turns_of
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.save.staging import Stager
@@ -198,3 +200,25 @@ def test_batch_norm_statistics_that_ddp_does_not_broadcast_need_the_option(healt
         assert "'model.running_mean' differs between ranks 0, 1" in reason
         assert is_committed
     assert healthy.steps("batch-norm-dcp") == [1]
+
+
+@pytest.mark.parametrize("home", [np.asarray, on_device], ids=["host", "device"])
+def test_in_turns_a_snapshot_finds_a_difference_at_its_turn_and_a_save_at_once(healthy: Cluster, home: Any) -> None:
+    same = tensor_of(1, (1024, 1024))
+    copies = [same, same, changed(same, (1, 1))]
+
+    def state(rank: int) -> State:
+        return {"w": replica(home(copies[rank]), rank, 3), "by_some": replica(home(same), rank % 2, 2 - rank // 2)}
+
+    (turn,) = turns_of(unpack_layout(Stager(0, 1, COPY_THREAD).plan({"w": same}, 1).layout))[:1]
+    steps = range(TURNS, 100 * TURNS, TURNS)
+    assert {turn_at(step) for step in steps} == set(range(TURNS))
+    early = next(step for step in steps if turn_at(step) != turn)
+    due = next(step for step in steps if step > early and turn_at(step) == turn)
+    with healthy.launch(secrets.token_hex(8), 3, compare_in_turns=True) as job:
+        for step, status in (early, "held"), (due, "failed"):
+            found = job.each(lambda ckpt, step=step: ckpt.snapshot(step, state(ckpt.rank)).wait(PATIENCE).status)
+            assert set(found) == {status}
+        assert_fails_for(job.save(due + 1, state), "w", "ranks 0, 2", has_majority=True)
+        copies[2] = same
+        assert job.save(due + 2, state) == COMMITTED
