@@ -10,6 +10,8 @@ which is a name and an agent. Each workload prints a line of JSON with its media
     dcp_*                    the stall of async_save with a process and a cache; save; load, cold and cached
     STORE_stall, _commit     `save` until it returns, and until it is committed; `_first` is a launch's first
     STORE_snap, _held        `snapshot` until it returns, and until it is mirrored
+    turns_snap               the same with `compare_in_turns`
+    STORE_memory, unique     MB of shared memory on a host after the snapshots; MB of unique bytes
     STORE_call, _staged      `snapshot(overlap=True)` until it returns, and until it is copied
     STORE_mem_same, _mem     a restore from the hosts' memory on the writers' layout, and on the readers'
     STORE_cold               a restore on the readers' layout, with new agents and no page cache
@@ -67,6 +69,8 @@ class Ratio(NamedTuple):
 
 RATIOS = [
     Ratio("DCP's stall over ours", "dcp_stall", "folder_snap", {"hsdp": 2, "ddp": 2}),
+    Ratio("... with replicas compared in turns", "dcp_stall", "turns_snap", {"hsdp": 3, "ddp": 3}),
+    Ratio("A host's shared memory over the unique bytes", "folder_memory", "unique", {"ddp": 4}, is_limit=True),
     Ratio("Our stall over one plain read", "folder_stall", "read_all", {"hsdp": 1.3, "ddp": 1.3}, is_limit=True),
     Ratio("DCP's stall over our call with overlap", "dcp_stall", "folder_call", {"fsdp": 16, "hsdp": 25}),
     Ratio("A commit to a folder, of plain writes", "raw_write", "folder_commit", {"fsdp": 0.9, "ddp": 0.7}),
@@ -102,8 +106,12 @@ def _settle(pause: float = 0.5) -> None:
     time.sleep(pause)
 
 
-def _join(store: str) -> Checkpointer:
-    return Checkpointer(store, "run", host=host_of(dist.get_rank()), keep_last=1)
+def _shared_gb() -> float:
+    return int(Path("/proc/meminfo").read_text().partition("Shmem:")[2].split()[0]) * 1024 / 1e9
+
+
+def _join(store: str, **options: Any) -> Checkpointer:
+    return Checkpointer(store, "run", host=host_of(dist.get_rank()), keep_last=1, **options)
 
 
 def time_floors(state: Tensors, folder: Path, size: int, tries: int) -> Seconds:
@@ -158,8 +166,8 @@ def time_dcp_loads(state: Tensors, folder: Path, tries: int) -> Seconds:
 
 def time_our_saves(state: Tensors, kind: str, store: str, calls: list[tuple[str, str, bool]]) -> Seconds:
     """Each call has the names of its two laps, and whether it only warms up. The steps count from 1."""
-    seconds = {}
-    with _join(store) as ckpt:
+    seconds, before = {}, _shared_gb()
+    with _join(store, compare_in_turns=kind == "turns") as ckpt:
         ckpt.restore(state.ours)
         ckpt.prepare(state.ours)
         for step, (early, late, is_first) in enumerate(calls, 1):
@@ -171,6 +179,8 @@ def time_our_saves(state: Tensors, kind: str, store: str, calls: list[tuple[str,
                 ckpt.wait_staged() if early == "call" else handle.wait()
                 lap(f"{kind}_{late}{'_first' * is_first}")
                 assert handle.wait().status == ("committed" if early == "stall" else "held"), handle.wait()
+        hosts = len(set(map(host_of, range(dist.get_world_size()))))
+        record(seconds, **{f"{kind}_memory": (_shared_gb() - before) / hosts})
     return seconds
 
 
@@ -203,7 +213,7 @@ def _store(kind: str, folder: Path) -> Iterator[str]:
 
 
 def measure(workload: Workload, stores: list[str], parts: list[str], tries: int, parent: Path | None) -> Seconds:
-    seconds, (shapes, writers, readers) = {}, workload
+    seconds, (shapes, writers, readers) = {"unique": [workload.unique_bytes / 1e9]}, workload
 
     def run(layout: Layout, job: Callable[..., Seconds], *arguments: Any) -> None:
         seconds.update(run_ranks(math.prod(layout.mesh), partial(Tensors, shapes, layout), job, *arguments))
@@ -229,6 +239,13 @@ def measure(workload: Workload, stores: list[str], parts: list[str], tries: int,
                     run(layout, time_our_restores, f"{kind}_{name}", ours, folder, len(calls), tries)
             finally:
                 ours.make_cold()
+    if "turns" in parts:
+        with scratch(parent, settle_seconds=0) as folder:
+            calls = [("snap", "held", number < 3) for number in range(tries + 5)]
+            try:
+                run(writers, time_our_saves, "turns", str(folder), calls)
+            finally:
+                Shardline(str(folder), math.prod(writers.mesh)).make_cold()
     return seconds
 
 
@@ -244,7 +261,7 @@ def ratios_of(workload: str, medians: dict[str, float]) -> Iterator[str]:
 def main(
     names: Annotated[list[str] | None, typer.Argument(help="By default fsdp, hsdp, ddp, many and tiny.")] = None,
     stores: Annotated[str, typer.Option(help="folder, nodes or both. Snapshots use the first.")] = "folder",
-    parts: Annotated[str, typer.Option(help="Leave some out for a shorter run.")] = "floors,dcp,stalls,restores",
+    parts: Annotated[str, typer.Option(help="Leave some out for a shorter run.")] = "floors,dcp,stalls,turns,restores",
     scale: Annotated[float, typer.Option(help="At 1, fsdp and hsdp have 4 GB, and ddp has 1.9 GB on each rank.")] = 1,
     ranks: Annotated[int, typer.Option(min=4, help="The writers. Three quarters as many read.")] = 16,
     tries: Annotated[int, typer.Option(min=1)] = 3,
