@@ -136,6 +136,8 @@ def _idle_stand_ins(planned: PlannedRows) -> tuple[Mask, Mask]:
     is_idle = is_declared & ~is_needed[boxes.tensor]
     is_listed[boxes.tensor[is_idle]] = False
     is_listed[boxes.tensor[~is_idle]] = True
+    if is_idle.any() and not is_listed.any():
+        raise InvalidInputError("Malformed data: a save has only stand-ins.")
     return is_idle, is_listed
 
 
