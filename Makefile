@@ -50,6 +50,7 @@ test: .venv/installed-dev
 	$(GET_ETCD)
 	$(GET_MINIO)
 	.ci/get-program $(BIN) promtool prometheus
+	.ci/get-program $(BIN) prometheus prometheus
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy

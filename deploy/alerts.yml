@@ -1,12 +1,29 @@
-# Prometheus rules for one store. docs/operations.md says what to do when one fires.
+# Prometheus rules for one store of any kind. docs/monitoring.md says what to scrape, and what to do when one fires.
 groups:
   - name: shardline
     rules:
+      - alert: ShardlineRunAtRisk
+        # The wait lets a single failed commit be tried again.
+        expr: max by (run, cause) (shardline_at_risk) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The work of run {{ $labels.run }} is at risk: {{ $labels.cause }}."
+          description: Run `shardline status {{ $labels.run }}` for the cause and what to do.
+
+      - alert: ShardlineArchiveFailing
+        expr: max by (run) (shardline_archive_failing) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The archive of run {{ $labels.run }} fails, or is too slow.
+
       - alert: ShardlineNoRecentCommit
         # Set the hour to about three times your `commit_every` or save interval. A run that has ended falls silent after twice that.
+        # It looks back, since the series of a run in a folder or a bucket end with its agents.
         expr: |
-          (time() - max by (run) (shardline_last_commit_timestamp_seconds) > 3600
-            or max by (run) (shardline_checkpoints) == 0)
+          (time() - max by (run) (max_over_time(shardline_last_commit_timestamp_seconds[2h])) > 3600
+            or max by (run) (max_over_time(shardline_checkpoints[2h])) == 0)
           and max by (run) (max_over_time(shardline_writers[2h])) > 0
           and max by (run) (max_over_time(shardline_writers[2h] offset 1h)) > 0
         labels: {severity: critical}
@@ -80,7 +97,10 @@ groups:
           description: Run `shardline status` for the cause. Make room, replace the disk, or `shardline drain {{ $labels.node }}`.
 
       - alert: ShardlineNotServing
-        expr: absent(shardline_serving == 1)
+        # For servers. A folder or a bucket has no coordinator between jobs, and never had these other series.
+        expr: |
+          absent(shardline_serving{run=""} == 1)
+          and on () count(last_over_time(shardline_serving{run=""}[1d]) or shardline_leading or shardline_node_size_bytes)
         for: 1m
         labels: {severity: critical}
         annotations:

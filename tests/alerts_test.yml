@@ -39,6 +39,38 @@ tests:
           - {labels: '{alertname="ShardlineDiskSick"}', value: 1}
           - {labels: '{alertname="ShardlineNotServing"}', value: 1}
 
+  # In a folder or a bucket, a run's series come from one agent after another, and end with the job.
+  - interval: 1m
+    input_series:
+      - {series: 'shardline_serving{run="killed",instance="a"}', values: 1x70 stale}
+      - {series: 'shardline_writers{run="killed",instance="a"}', values: 8x70 stale}
+      - {series: 'shardline_last_commit_timestamp_seconds{run="killed",instance="a"}', values: 0+60x70 stale}
+      - {series: 'shardline_writers{run="moved",instance="a"}', values: 8x20 stale}
+      - {series: 'shardline_last_commit_timestamp_seconds{run="moved",instance="a"}', values: 0+60x20 stale}
+      - {series: 'shardline_writers{run="moved",instance="b"}', values: _x21 8x400}
+      - {series: 'shardline_last_commit_timestamp_seconds{run="moved",instance="b"}', values: _x21 1260+60x400}
+      - {series: 'shardline_at_risk{run="moved",cause="commits_failing"}', values: 0x20 1x2 0x100 1x30 0x300}
+      - {series: 'shardline_archive_failing{run="moved"}', values: 0x20 1x5 0x97 1x30 0x300}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 23m, exp_samples: []}
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 100m, exp_samples: []}
+      - expr: sum by (alertname, run) (ALERTS{alertstate="firing"})
+        eval_time: 140m
+        exp_samples:
+          - {labels: '{alertname="ShardlineNoRecentCommit",run="killed"}', value: 1}
+          - {labels: '{alertname="ShardlineRunAtRisk",run="moved"}', value: 1}
+          - {labels: '{alertname="ShardlineArchiveFailing",run="moved"}', value: 1}
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 300m, exp_samples: []}
+
+  # All servers are gone.
+  - interval: 1m
+    input_series:
+      - {series: shardline_serving, values: 1x10 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 200m
+        exp_samples: [{labels: '{alertname="ShardlineNotServing"}', value: 1}]
+
   # A slow host is named at the first scrape, and no longer once it has kept up.
   - interval: 10s
     input_series:

@@ -14,10 +14,11 @@ import msgspec
 from shardline.admin.diagnosis import NO_STATUS
 from shardline.coordinator.run.coordinator import RunCoordinator
 from shardline.coordinator.run.handlers import Request
+from shardline.coordinator.status.protection import storage_fails
 from shardline.errors import AuthenticationError, InvalidInputError, StorageError, UnavailableError, VersionError
 from shardline.format import RECORD_FORMAT
 from shardline.format.records import check_run_name
-from shardline.hosting.visiting import reach_leader, refusal_by_older_job
+from shardline.hosting.visiting import hail_leader, reach_leader, refusal_by_older_job
 from shardline.limits import RETRY_SECONDS
 from shardline.objects.interface import Objects
 from shardline.protocol import coordinator_api as api
@@ -133,7 +134,10 @@ class _Route:
             self._may_write, self._own = False, None
             own = await self.own()
         try:
-            return cast(R, await own.handle(cast(Request, request)))
+            reply = await own.handle(cast(Request, request))
+            for info in reply.runs if isinstance(reply, operator_api.Status) else ():
+                await _add_word_of_leader(info, own)
+            return cast(R, reply)
         except UnavailableError:
             self._looks_for_leader = True
             if is_reader and self._may_write and isinstance(own.failure, AuthenticationError | StorageError):
@@ -174,6 +178,14 @@ class _Route:
         if self._leader:
             self._leader.client.close()
         self._leader = None
+
+
+async def _add_word_of_leader(info: operator_api.RunInfo, own: RunCoordinator) -> None:
+    """A leader whose storage fails can neither record that nor admit a verb. It only says so to whoever hails it."""
+    if info.state == "silent" and (hailed := await hail_leader(own.entry)) and hailed.is_stuck:
+        info.risks.insert(
+            0, storage_fails(info.run, "Its job says that the storage is full, fails or does not answer.")
+        )
 
 
 def tier_of(leader: LeaderClient) -> Tier:

@@ -21,6 +21,7 @@ _VERBS = (
     "status",
     "ls",
     "show",
+    "diff",
     "report",
     "verify",
     "rm",
@@ -57,9 +58,7 @@ def main() -> None:
     if sys.argv[1:2] != ["run"]:  # which would pass it on to a trainer
         os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
-    exits = (
-        f"Exit codes: 0 done, 1 failed, {', '.join(f'{code} {meaning}' for _, code, meaning in _EXITS)}, 9 no saves."
-    )
+    exits = f"Exit codes: 0 done, 1 failed, {', '.join(f'{code} {meaning}' for _, code, meaning in _EXITS)}, 9 at risk."
     app.callback(help="A checkpoint store for very long training runs.", epilog=exits)(_before_any_verb)
     # A host starts its agent while a job waits, so load only the verb that is asked for.
     for verb in [verb for verb in _VERBS if verb in sys.argv[1:2]] or _VERBS:

@@ -26,6 +26,8 @@ def import_(
     exclude: Annotated[
         list[str] | None, typer.Option(metavar="GLOB", help="Leave out matching names and side files. Repeatable.")
     ] = None,
+    # This lets an import with NaNs count as sound. It is off because a NaN mostly means that a run has diverged. Name
+    # the tensors that hold NaNs by right. Its gain was not measured. See journal/the-last-sound-step.md.
     may_be_nan: Annotated[
         list[str] | None, typer.Option(metavar="GLOB", help="Tensors whose NaNs mean nothing. Repeatable.")
     ] = None,

@@ -3,7 +3,7 @@
 import contextlib
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 
 import msgspec
 import typer
@@ -22,6 +22,12 @@ def say(as_json: bool, result: object, *for_people: RenderableType) -> None:
     console = Console(highlight=False, markup=False, emoji=False, width=None if sys.stdout.isatty() else 200)
     for each in for_people:
         console.print(each)
+
+
+def aligned(rows: Sequence[Sequence[str]]) -> list[str]:
+    """Format a table by hand, since Rich would shorten the names, and is slow for 100,000 of them."""
+    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
+    return ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
 
 
 def naming_left_out(names: list[str], heading: str = "Left out") -> str:

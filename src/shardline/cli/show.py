@@ -3,6 +3,7 @@
 from typing import Annotated, Any
 
 import typer
+from msgspec import UNSET
 from rich.filesize import decimal
 from rich.table import Table
 
@@ -11,7 +12,7 @@ from shardline.admin.description import Shown
 from shardline.admin.report.contents import ContentsEntry
 from shardline.admin.report.stragglers import name_host, ready_at, transfer_seconds
 from shardline.cli.options import Json, Match, Run, Store, Timeout, matches, parse_step_or_sound
-from shardline.cli.output import say
+from shardline.cli.output import aligned, say
 from shardline.errors import NotFoundError
 from shardline.format.figures import Figures
 from shardline.format.timeline import name_seconds
@@ -29,7 +30,7 @@ def show(
     json: Json = False,
     timeout: Timeout = 10,
 ) -> None:
-    """Describe a checkpoint: its size, how its save went, and each tensor's chunks, NaNs and norm."""
+    """Describe a checkpoint: its size, how its save went, each tensor's chunks, NaNs and norm, and its small values."""
     shown = Admin(store, timeout=timeout).describe(
         run, step, lambda name: matches(name, match) and not is_outline(name)
     )
@@ -62,14 +63,15 @@ def _summary(shown: Shown) -> Table:
 
 
 def _tensor_lines(entries: list[ContentsEntry]) -> list[str]:
-    """Format the table by hand, since Rich would shorten the names, and is slow for 100,000 of them."""
     rows: list[tuple[str, ...]] = [("tensor", "dtype", "shape", "size", "chunks")]
     rows += [(each.name, each.dtype, str(each.shape), decimal(each.bytes), each.describe_cut()) for each in entries]
     if any(each.figures for each in entries):
         cells = [("NaNs", "infinities", "largest", "norm"), *(_cells_of(each.figures) for each in entries)]
         rows = [(*row, *more) for row, more in zip(rows, cells, strict=True)]
-    widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-    return ["  ".join(map(str.ljust, row, widths)).rstrip() for row in rows]
+    if any(each.value is not UNSET for each in entries):
+        values = ["value", *("" if each.value is UNSET else str(each.value) for each in entries)]
+        rows = [(*row, value) for row, value in zip(rows, values, strict=True)]
+    return aligned(rows)
 
 
 def _cells_of(figures: Figures | None) -> tuple[str, ...]:

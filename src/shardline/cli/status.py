@@ -1,6 +1,8 @@
 """`shardline status`"""
 
+import time
 from collections.abc import Iterator
+from typing import Annotated
 
 import msgspec
 import typer
@@ -13,12 +15,14 @@ from shardline.admin.client import Admin
 from shardline.admin.diagnosis import NO_STATUS, StoreDiagnosis
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
-from shardline.protocol.operator_api import ProblemCode, RepairInfo, RunInfo, Status
+from shardline.errors import NotFoundError
+from shardline.protocol.operator_api import Problem, ProblemCode, RepairInfo, RunInfo, Status
 
 _EXITS_WITHOUT_STATUS: dict[ProblemCode, int] = {"wrong_version": 1, "wrong_token": 4, "catalog_lost": 8}
 _FAULTS_OF_THE_CALLER: set[ProblemCode] = {"wrong_version", "wrong_token"}
 _HEADLINES = {
     "serving": "The store serves.",
+    "at_risk": "The store serves, but THE WORK OF SOME RUN IS AT RISK.",
     "no_saves": "NO SAVE CAN COMMIT.",
     "unreadable": "SOME CHECKPOINTS CANNOT BE RESTORED.",
     "down": "THE STORE DOES NOT SERVE.",
@@ -26,15 +30,34 @@ _HEADLINES = {
 }
 
 
-def status(store: Store, json: Json = False, timeout: Timeout = 5) -> None:
-    """Say whether the store serves, and if not, why and what to do. Show its nodes, runs, saves, pins and repair."""
+def status(
+    store: Store,
+    run: Annotated[str | None, typer.Argument(help="Judge only this run. By default, all.")] = None,
+    # This lets a script or a probe learn that a run is not protected. It is off because the exit code otherwise tells
+    # of the store alone. Turn it on to watch over runs. See journal/seeing-that-a-run-is-protected.md.
+    check: Annotated[
+        bool, typer.Option("--check", help="Exit with 9 if commits fail or are overdue, or a latest step has NaNs.")
+    ] = False,
+    json: Json = False,
+    timeout: Timeout = 5,
+) -> None:
+    """Say whether the store serves and its runs are protected, and if not, why and what to do."""
     found = Admin(store, timeout=timeout).diagnose()
-    state, exit_code = _judge(found)
+    if found.status and run is not None:
+        found.status.runs = [each for each in found.status.runs if each.run == run]
+        if not found.status.runs:
+            raise NotFoundError(f"The store has no run {run!r}. `shardline status` without a name lists those it has.")
+    (state, exit_code), causes = _judge(found), found.problems[:1]
+    risks = [risk for each in (found.status or NO_STATUS).runs for risk in each.risks]
+    headline = _HEADLINES["at_risk" if risks and not exit_code else state]
+    lines = list(_explain(found, risks))
+    if check and risks and not exit_code:
+        state, exit_code, causes, found.problems = "at_risk", 9, risks, risks + found.problems
     summary = {"state": state, "problems": found.problems, "coordinators": found.coordinators}
     # The JSON has the same keys whatever the state.
-    say(json, msgspec.structs.asdict(found.status or NO_STATUS) | summary, _HEADLINES[state], *_explain(found))
+    say(json, msgspec.structs.asdict(found.status or NO_STATUS) | summary, headline, *lines)
     if exit_code:
-        typer.echo(f"shardline: {found.problems[0].cause}", err=True)
+        typer.echo("\n".join(f"shardline: {each.cause}" for each in causes), err=True)
         raise typer.Exit(exit_code)
 
 
@@ -48,11 +71,14 @@ def _judge(found: StoreDiagnosis) -> tuple[str, int]:
     return ("unreadable", 7) if found.status.problems else ("serving", 0)
 
 
-def _explain(found: StoreDiagnosis) -> Iterator[RenderableType]:
+def _explain(found: StoreDiagnosis, risks: list[Problem]) -> Iterator[RenderableType]:
     for problem in found.problems:
         is_warning = found.status and problem not in found.status.problems
         yield f"{'Warning' if is_warning else 'Why'}: {problem.cause}"
         yield f"  What to do: {problem.remedy}"
+    for risk in risks:
+        yield f"At risk: {risk.cause}"
+        yield f"  What to do: {risk.remedy}"
     if found.coordinators:
         yield f"Coordinators: {', '.join(f'{each.address} ({each.role})' for each in found.coordinators)}."
     if found.status:
@@ -66,6 +92,15 @@ def _describe(status: Status) -> Iterator[RenderableType]:
     if status.runs:
         yield _describe_runs(status.runs)
     for run in status.runs:
+        if failure := run.last_failure:
+            ago = _duration(max(time.time() - failure.failed_at, 0))
+            is_told = any(failure.reason in each.cause for each in run.risks)
+            yield f"Last failure in {run.run}: step {failure.step}, {ago} ago" + (
+                "." if is_told else f": {failure.reason}"
+            )
+        if run.archived_step is not None:
+            lag = f", {_duration(run.archive_lag_seconds)} behind the latest commit" * bool(run.archive_lag_seconds)
+            yield f"Archive of {run.run}: step {run.archived_step}{lag}."
         if run.given_up:
             yield f"Given up in {run.run}: {run.given_up}"
     for save in status.saves:
@@ -103,12 +138,14 @@ def _describe_nodes(status: Status) -> Iterator[RenderableType]:
 
 
 def _describe_runs(runs: list[RunInfo]) -> Table:
-    table = Table("run", "held step", "age", "committed step", "age", "stall", "commit", "restore", box=None)
+    steps = "run", "held step", "age", "committed step", "age"
+    table = Table(*steps, "state", "steps at risk", "stall", "commit", "restore", box=None)
     for each in runs:
         times = each.stall_seconds, each.commit_seconds, each.restore_seconds
         held = _step(each.held_step), _duration(each.held_age_seconds)
         committed = _step(each.committed_step), _duration(each.committed_age_seconds)
-        table.add_row(Text(each.run), *held, *committed, *map(_duration, times))
+        at_risk = "unknown" if each.steps_at_risk is None else str(each.steps_at_risk)
+        table.add_row(Text(each.run), *held, *committed, each.state, at_risk, *map(_duration, times))
     return table
 
 

@@ -1,5 +1,7 @@
 """What a verb needs of a run whose job may be running."""
 
+import contextlib
+
 from shardline.catalog.run_log import RunLog
 from shardline.errors import AuthenticationError, StorageError, UnavailableError, VersionError
 from shardline.format import RECORD_FORMAT
@@ -9,6 +11,7 @@ from shardline.hosting.seats import unpack_seat
 from shardline.limits import CONTROL_SECONDS
 from shardline.objects import layout
 from shardline.objects.interface import Objects
+from shardline.protocol.door_api import Hailed
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import format_store
 
@@ -31,6 +34,13 @@ async def reach_leader(objects: Objects, run: str, is_needed: bool) -> LeaderCli
         except (UnavailableError, AuthenticationError, StorageError) as error:
             if is_needed and is_alive and isinstance(error, AuthenticationError):
                 raise
+    return None
+
+
+async def hail_leader(entry: Entry) -> Hailed | None:
+    """This needs no right to write the run, and no room in the storage. Return None if no leader answers."""
+    with contextlib.suppress(UnavailableError):
+        return await door.hail(seat, _HAIL_SECONDS) if (seat := unpack_seat(entry.seat)) else None
     return None
 
 

@@ -72,6 +72,7 @@ RUNS = {
     ),
     "speed.device_calls": Tiny("--tensors 40 --runs 2 --launches 100", "added to a step"),
     "speed.device_restore": Tiny("--device cpu --gb 0.002 --repeats 1", "DCP .* GB/s", "device_restore"),
+    "speed.diff": Tiny("--size 1MB --tensors 4", "diff of equal steps"),
     "speed.figures": Tiny("--size 1MB --repeats 1", "diverged"),
     "speed.first_commit": Tiny("--repeats 1", "after the coordinator's agent is killed", "first_commit"),
     "speed.hardware": Tiny(f"commit {JOB}", '"node_cpu_seconds_per_gb"', "hardware"),

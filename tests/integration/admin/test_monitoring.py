@@ -24,9 +24,12 @@ from shardline.worker.save.staging import Copy
 ROOT = Path(__file__).parents[3]
 
 
+def program(name: str) -> str | Path:
+    return shutil.which(name) or Path(sys.executable).with_name(name)
+
+
 def promtool(*words: object, given: str = "") -> None:
-    program = shutil.which("promtool") or Path(sys.executable).with_name("promtool")
-    done = subprocess.run([program, *map(str, words)], input=given, capture_output=True, text=True)
+    done = subprocess.run([program("promtool"), *map(str, words)], input=given, capture_output=True, text=True)
     assert done.returncode == 0, done.stdout + done.stderr
 
 

@@ -14,7 +14,7 @@ import pytest
 from commands import serving, shardline
 from harness import PATIENCE, eventually, tensor_of
 from hosted import Hosted
-from open_bugs import beside_a_control, demand, open_bug
+from open_bugs import beside_a_control, demand
 from s3_server import KEY, SECRET, S3Server
 
 from integration.admin.test_monitoring import scrape
@@ -130,7 +130,6 @@ def test_a_copy_goes_to_a_bucket_at_another_endpoint(bucket, s3_server, tmp_path
     demand(has_arrived, "the copy has gone to the source's endpoint")
 
 
-@open_bug("Neither the leader nor the agent has such a metric.")
 def test_some_metric_covers_the_archive(cluster, tmp_path):
     with contextlib.closing(Ports()) as ports:
         port, host = ports.claim_any(), cluster.host("gpu-0")
@@ -139,6 +138,8 @@ def test_some_metric_covers_the_archive(cluster, tmp_path):
             with cluster.launch("run", 1, site="gpu", archive=tmp_path / "archive") as job:
                 job.commit(1)
                 eventually(lambda: steps_in(tmp_path / "archive") == [1])
-                found = scrape(port) | scrape(cluster.local.process("coordinator-0").metrics_port)
+                leader = cluster.local.process("coordinator-0").metrics_port
+                eventually(lambda: "archived_step run" in scrape(leader))
+                found = scrape(port) | scrape(leader)
     assert found["agent_workers"] == found["last_commit_step run"] == 1
-    demand(any("archive" in name for name in found), "no metric tells what the archive has")
+    assert [found[f"{name} run"] for name in ("archived_step", "archive_lag_seconds", "archive_failing")] == [1, 0, 0]

@@ -1,4 +1,4 @@
-"""Draws a timeline as one HTML page that needs no script and no network."""
+"""Draws a timeline, and a run's norms, as one HTML page that needs no script and no network."""
 
 import math
 from collections.abc import Sequence
@@ -7,6 +7,8 @@ from typing import NamedTuple, get_args
 
 from rich.filesize import decimal
 
+from shardline.admin.report import norm_charts
+from shardline.admin.report.norms import Norms
 from shardline.admin.report.stragglers import find_stragglers, headline, name_host, slowest_hosts
 from shardline.format.timeline import HostLane, NodeLane, Phase, Span, Timeline, name_seconds
 
@@ -39,7 +41,17 @@ class _Lane(NamedTuple):
     is_blamed: bool
 
 
-def draw_page(run: str, timeline: Timeline) -> str:
+def draw_page(run: str, timeline: Timeline | None, norms: Norms | None = None) -> str:
+    """The norms come first if they show trouble."""
+    parts = [_draw_timeline(run, timeline) if timeline else "", norm_charts.draw_norms(run, norms) if norms else ""]
+    return f"""<!doctype html>
+<html lang="en"><meta charset="utf-8"><title>Run {escape(run)}</title><style>{_STYLE}{norm_charts.STYLE}</style>
+{"".join(parts[::-1] if norms and norms.jumps else parts)}
+</html>
+"""
+
+
+def _draw_timeline(run: str, timeline: Timeline) -> str:
     stragglers = find_stragglers(timeline)
     blamed = {(each.role, each.name) for each in stragglers}
 
@@ -56,15 +68,12 @@ def draw_page(run: str, timeline: Timeline) -> str:
     seen = {span.doing for host in timeline.hosts for span in host.spans}
     legend = "".join(f'<i class="{each}"></i>{_LEGEND.get(each, each)}' for each in get_args(Phase) if each in seen)
     seconds = max(timeline.seconds, 0.001)
-    return f"""<!doctype html>
-<html lang="en"><meta charset="utf-8"><title>{escape(title)}</title><style>{_STYLE}</style>
-<p class="quiet">{escape(title)}: {size} in {name_seconds(timeline.seconds)}</p>
+    return f"""<p class="quiet">{escape(title)}: {size} in {name_seconds(timeline.seconds)}</p>
 <h1>{escape(headline(timeline))}</h1>
 <ul>{"".join(f"<li>{escape(remark)}</li>" for remark in remarks)}</ul>
 <p class="quiet">{legend}<i class="serving"></i>a node's first request to its last</p>
 {_section("hosts", host_lanes(timeline.hosts), host_lanes(slowest_hosts(timeline, _SLOWEST)), seconds)}
 {_section("nodes", node_lanes(timeline.nodes), node_lanes(slowest_nodes[:_SLOWEST]), seconds)}
-</html>
 """
 
 
@@ -86,6 +95,8 @@ def _node_lane(node: NodeLane, is_blamed: bool) -> _Lane:
 
 
 def _section(what: str, lanes: list[_Lane], slowest: list[_Lane], seconds: float) -> str:
+    if not lanes:
+        return ""
     if len(lanes) <= _LABELLED_MAX:
         return f"<h2>{what.capitalize()}</h2>{_chart(lanes, _LANE, seconds)}"
     everyone = _chart(lanes, max(_THIN_HEIGHT // len(lanes), 1), seconds)

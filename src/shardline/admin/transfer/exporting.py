@@ -56,7 +56,7 @@ def cut_into_slabs(tensor: Tensor, itemsize: int, most_bytes: int) -> Iterator[S
 
 class Exporter:
     def __init__(self, pinned: Pinned, progress: Progress) -> None:
-        self.step = pinned.step
+        self.step, self.serial = pinned.step, pinned.serial
         self.tensors = [each for each in pinned.contents().under("") if not (each.is_array and is_outline(each.name))]
         """They lack the digests of DDP's buffers, for which a model would have no place."""
         self.hidden = [each for each in pinned.listed if is_hidden(each.name)]
@@ -110,7 +110,11 @@ class Exporter:
 
     def differed(self, names: Iterable[str]) -> list[str]:
         """Return those of these values that differed between ranks. `read_values` gives the lowest rank's."""
-        return [name for name in names if self._pinned.has_own_copies and self._pinned.own_copies().versions(name)[1:]]
+        return [name for name in names if self.versions(name)[1:]]
+
+    def versions(self, name: str) -> list[Any]:
+        """Return the different copies of a value, in order of rank, if the ranks have each saved their own."""
+        return self._pinned.own_copies().versions(name) if self._pinned.has_own_copies else []
 
     def read_per_rank(self, name: str) -> list[Any]:
         """Raise NotFoundError if some ranks saved none, since a position in the list would not be a rank."""
@@ -121,7 +125,9 @@ class Exporter:
 
 
 @contextlib.contextmanager
-def exporting(store: str, run: str, step: int | None, timeout: float, progress: Progress) -> Iterator[Exporter]:
+def exporting(
+    store: str, run: str, step: int | None, timeout: float, progress: Progress = lambda *_: None
+) -> Iterator[Exporter]:
     alone: dict[str, Any] = {"rank": 0, "world_size": 1, "launch": secrets.token_hex(8)}
     with (
         Checkpointer(store, run, read_only=True, may_differ=["*"], timeout=timeout, **alone) as reader,

@@ -51,16 +51,16 @@ class Stream(NamedTuple):
     items: Mapping[Tensor, Item]
 
 
-class _Buffer:
+class Buffer:
     """It is used again for later batches, since fresh pages cost more than the copy into them."""
 
-    def __init__(self) -> None:
-        self._memory = np.empty(0, np.uint8)
+    def __init__(self, usual_bytes: int) -> None:
+        self._memory, self._usual_bytes = np.empty(0, np.uint8), usual_bytes
 
     def cut(self, sizes: Sequence[int], position: int = 0) -> tuple[Bytes, list[Bytes]]:
         """Return memory that lies in its pages as a file's does from `position` on, whole and in these parts."""
         if len(self._memory) < (size := sum(sizes)) + direct_io.PAGE_BYTES:
-            self._memory = np.empty(max(size, BATCH_BYTES) + direct_io.PAGE_BYTES, np.uint8)
+            self._memory = np.empty(max(size, self._usual_bytes) + direct_io.PAGE_BYTES, np.uint8)
         whole = self._memory[(position - self._memory.ctypes.data) % direct_io.PAGE_BYTES :][:size]
         return whole, np.split(whole, np.cumsum(sizes)[:-1])
 
@@ -69,7 +69,10 @@ def write_streams(exporter: Exporter, streams: Sequence[Stream]) -> None:
     """Return once the files are durable. One thread writes, since neighbouring batches share a page of their file."""
     plans = [list(_batches(each.items)) for each in streams]
     exporter.expect(slab for batches in plans for batch in batches for slab in batch)
-    buffers, writes = deque((_Buffer(), _Buffer()) for _ in range(_BATCHES_AT_ONCE)), deque[Future[None]]()
+    buffers, writes = (
+        deque((Buffer(BATCH_BYTES), Buffer(BATCH_BYTES)) for _ in range(_BATCHES_AT_ONCE)),
+        deque[Future[None]](),
+    )
     with ThreadPoolExecutor(_BATCHES_AT_ONCE) as converters, ThreadPoolExecutor(1) as writer:
         for (path, header, items), batches in zip(streams, plans, strict=True):
             with path.open("xb") as file:
@@ -100,7 +103,7 @@ def _size_in_file(slab: Slab, items: Mapping[Tensor, Item]) -> int:
 
 
 def _read(
-    exporter: Exporter, batch: Sequence[Slab], items: Mapping[Tensor, Item], position: int, out: _Buffer, aside: _Buffer
+    exporter: Exporter, batch: Sequence[Slab], items: Mapping[Tensor, Item], position: int, out: Buffer, aside: Buffer
 ) -> tuple[Bytes, list[tuple[Slab, Item, Bytes, Bytes]]]:
     """Return the batch's bytes in the file, and the calls to `_convert` that they still need."""
     are_changed = [any(items[slab.tensor].change) and slab.size > 0 for slab in batch]

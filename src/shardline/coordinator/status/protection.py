@@ -104,7 +104,7 @@ def _unsound(run: Run) -> Iterator[Problem]:
     if run.checkpoints and (latest := run.checkpoints[-1]).nans:
         remedy = "No step of it is sound."
         if sound := newest_sound(run):
-            remedy = f"Find the cause with `shardline report`. `shardline rewind` to `sound` gives step {sound.step}."
+            remedy = f"Step {sound.step} is sound. Find where it began with `shardline report`, and `rewind` the run."
         remedy += " If those NaNs mean nothing, name the tensors in `may_be_nan`."
         yield Problem("not_sound", f"The latest step of run {run.name!r}, {latest.step}, has {latest.nans}.", remedy)
 

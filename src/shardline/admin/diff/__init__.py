@@ -1,0 +1,1 @@
+"""Compares two checkpoints, for `shardline diff`."""
