@@ -1,6 +1,7 @@
 """`shardline diff`"""
 
 import contextlib
+import gc
 import logging
 from collections.abc import Iterator
 from functools import partial
@@ -31,6 +32,7 @@ def diff(
     timeout: Timeout = 30,
 ) -> None:
     """Compare two checkpoints of any layouts, the largest changes first. Exit with 1 if they differ."""
+    gc.set_threshold(1_000_000)  # collections would slow a state of many small tensors down
     admin, runs = Admin(store, timeout=timeout), (run, run if other_run is None else other_run)
     steps = [admin.find(name, step).step for name, step in zip(runs, (first, second), strict=True)]
     with contextlib.ExitStack() as stack:

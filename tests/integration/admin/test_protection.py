@@ -1,7 +1,9 @@
 """`status` tells a protected run from one that is not, on every kind of store."""
 
+import contextlib
 import json
 import socket
+import subprocess
 import time
 from pathlib import Path
 
@@ -92,6 +94,29 @@ def test_a_job_that_has_vanished_becomes_overdue_by_its_record_alone(hosted_fold
         monkeypatch.setattr("shardline.runtime.clock.calendar_time", lambda: time.time() + 1200 + 600)
         assert codes(store) == ["commits_overdue"]
         monkeypatch.undo()
+
+
+def test_a_full_folder_shows_though_nothing_can_be_written_to_say_so(hosted_folder):
+    store = hosted_folder
+    Path(store.store).mkdir(exist_ok=True)
+    if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", store.store]).returncode:
+        pytest.skip("mounting a full disk needs root")
+    try:
+        with store.launch("run", 1, hosts=1, commit_every=0.01) as job:
+            assert snapshot(job, 1) == {"held"}
+            eventually(lambda: info(store).committed_step == 1)
+            with contextlib.suppress(OSError), (filler := Path(store.store, "run", "filler")).open("wb", 0) as file:
+                while file.write(bytes(4096)):
+                    pass
+            try:
+                assert snapshot(job, 2) == {"held"}
+                eventually(lambda: codes(store) == ["commits_failing"])
+            finally:
+                filler.unlink()
+            eventually(lambda: (info(store).committed_step, codes(store)) == (2, []))
+    finally:
+        store.stop_agents()
+        subprocess.run(["umount", "--lazy", store.store], check=True)
 
 
 def test_an_agent_whose_metrics_port_is_taken_serves_its_job_and_gets_the_port_later(hosted_folder, monkeypatch):

@@ -1,6 +1,7 @@
 """Plain values that differed between PyTorch's ranks, as other readers and older formats give them."""
 
 import enum
+import json
 import secrets
 from collections import Counter
 from unittest import TestCase
@@ -10,6 +11,7 @@ import pytest
 import torch
 import torch.distributed as dist
 import torch.distributed.checkpoint as dcp
+from commands import shardline as command
 from commands import shardline_json
 from harness import PATIENCE
 from torch import nn
@@ -23,11 +25,11 @@ from shardline.torch import Checkpointer
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
 
-def save_differing_values(store, run):
+def save_differing_values(store, run, row_of_rank_1=7):
     """Rank 1's `row` is a number that rank 0 has earlier in its state. Only the ranks know the type of `mode`."""
     rank, mode = dist.get_rank(), enum.Enum("Mode", "FAST")
     shardline.register_type(mode, "test.Mode", lambda each: each.name, lambda name: mode[name])
-    state = {"step": 7, "data": Holder({"row": 8 - rank}), "seen": {rank: 1}, "mode": mode.FAST}
+    state = {"step": 7, "data": Holder({"row": row_of_rank_1 if rank else 8}), "seen": {rank: 1}, "mode": mode.FAST}
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
         ckpt.commit(1, state | {"model": {f"stage{rank}": torch.ones(2)}})
 
@@ -81,6 +83,14 @@ def test_an_export_names_the_copies_that_it_cannot_carry(healthy, run, tmp_path)
     assert state == {"step": 7, "data": {"row": 8}}
     result = shardline_json(healthy, "export", run, tmp_path / "weights", "--match", "model.*")
     assert (result["tensors"], result["left_out"]) == (2, [])
+
+
+def test_diff_sees_a_value_that_has_changed_on_one_rank_only(healthy, run):
+    on_ranks(healthy, 2, save_differing_values, other := secrets.token_hex(8), 9)
+    printed = command(healthy, "diff", run, 1, 1, "--other-run", other, "--json", exits=1)
+    assert json.loads(printed.splitlines()[0]) == [
+        {"name": "data.row", "kind": "value", "first": "[8, 7]", "second": "[8, 9]"}
+    ]
 
 
 def tallies(rank):

@@ -19,7 +19,7 @@ from shardline.admin.transfer.streaming import Buffer
 from shardline.format.figures import FLOAT_MAX
 from shardline.format.records import SaveId
 from shardline.format.values import pack_value, tree_in
-from shardline.limits import MIB
+from shardline.limits import KIB, MIB
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import PER_RANK, Tensor
 from shardline.rpc.client import LeaderClient
@@ -29,6 +29,8 @@ BATCH_BYTES = 128 * MIB
 _SLAB_BYTES = 16 * MIB
 """About what a thread compares at a time."""
 _THREADS = 4
+_SMALL_BYTES = 64 * KIB
+"""Threads that compare less than this at a time would mostly hand each other the GIL."""
 _KINDS = ("not_finite", "numbers", "bytes", "type", "removed", "added", "value")
 
 
@@ -169,10 +171,14 @@ def _distances(first: Exporter, second: Exporter, pairs: list[_Pair], progress: 
             buffers.rotate()
             theirs = reader.submit(_read, second, [each.second for each in batch], buffers[0][1])
             ours = _read(first, [each.first for each in batch], buffers[0][0])
-            rows = zip(batch, ours, theirs.result(), strict=True)
+            rows = list(zip(batch, ours, theirs.result(), strict=True))
             collect()
-            shares = batched_by_size(rows, lambda row: row[0].size, _SLAB_BYTES)
+            shares = batched_by_size(
+                (row for row in rows if row[0].size >= _SMALL_BYTES), lambda row: row[0].size, _SLAB_BYTES
+            )
             comparing = [comparers.submit(_compare_slabs, each) for each in shares]
+            for name, apart in _compare_slabs([row for row in rows if row[0].size < _SMALL_BYTES]):
+                totals[name].add(apart)
             progress(done := done + sum(each.first.size + each.second.size for each in batch), total)
         collect()
     return totals
