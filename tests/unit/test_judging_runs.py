@@ -2,8 +2,9 @@
 
 import pytest
 
+from shardline.coordinator.records import rules
 from shardline.coordinator.status.protection import Sight, judge
-from shardline.format.records import Cadence, Checkpoint, FailedCommit, Launch, Run, Unsaved
+from shardline.format.records import Attempt, Cadence, Checkpoint, FailedCommit, Launch, Run, SaveOutcome, Unsaved
 
 FAILURE = FailedCommit(12, "The bucket is slow.", 150, 1, 1)
 
@@ -37,3 +38,9 @@ def judged(sight=None, now=200, failure=None, writer_epoch=1, **fields):
 )
 def test_a_runs_state_and_risks(given, expected):
     assert judged(**given) == expected
+
+
+def test_a_long_reason_is_stored_once_and_told_whole():
+    run, reason = Run("run", writer_epoch=1, launches=[Launch("job", 1, 2, False, roster=1)]), "why " * 200
+    rules.abort_save(run, "job", SaveOutcome(Attempt(3, 0), "failed", reason), FailedCommit(3, reason, 0, 1, 0))
+    assert len(run.failure.reason) < 200 and judge(run, None, None, 0).last_failure.reason == reason

@@ -6,6 +6,8 @@ The record alone gives an answer, so that one can be had from any machine. The r
 from collections.abc import Iterator
 from typing import NamedTuple
 
+import msgspec
+
 from shardline.coordinator.records import rules
 from shardline.format.records import FailedCommit, Launch, Run
 from shardline.format.soundness import newest_sound
@@ -41,7 +43,7 @@ def judge(run: Run, sight: Sight | None, unrecorded: FailedCommit | None, now: f
     job, latest = job_of(run), rules.find_step(run, None)
     if job is None:
         return Protection("stopped", 0, run.failure, list(_unsound(run)))
-    failure = unrecorded if unrecorded and unrecorded.epoch == job.epoch else run.failure
+    failure = unrecorded if unrecorded and unrecorded.epoch == job.epoch else _recorded_failure(run, job)
     is_current = failure is not None and (failure.epoch, failure.commits) == (job.epoch, run.commits)
     failing = failure if is_current else None
     state = _state(job, sight, bool(failing))
@@ -55,6 +57,15 @@ def judge(run: Run, sight: Sight | None, unrecorded: FailedCommit | None, now: f
 def storage_fails(run: str, why: str) -> Problem:
     remedy = "Mend the store, or make room in it. The job holds its snapshots meanwhile, so keep its agents running."
     return Problem("commits_failing", f"Run {run!r} can commit nothing. {why}", remedy)
+
+
+def _recorded_failure(run: Run, job: Launch) -> FailedCommit | None:
+    """For a save, it has only the reason's beginning. The rest is with the launch, until that is fenced."""
+    if not ((failure := run.failure) and failure.epoch == job.epoch):
+        return failure
+    reasons = (each.reason for each in reversed(job.failures) if each.attempt.step == failure.step)
+    whole = next((each for each in reasons if each.startswith(failure.reason.removesuffix("..."))), failure.reason)
+    return msgspec.structs.replace(failure, reason=whole)
 
 
 def _state(job: Launch, sight: Sight | None, is_failing: bool) -> RunState:
