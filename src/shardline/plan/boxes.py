@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass, replace
-from itertools import count
+from itertools import chain, count
 from operator import attrgetter
 from typing import Annotated, ClassVar, Self, TypeVar
 
@@ -106,8 +106,10 @@ class Boxes(Table):
 
 
 def padded(rows: Sequence[Sequence[int]], dimensions: int, filler: int) -> Ints:
-    fillers = (filler,) * dimensions
-    return np.array([(*row, *fillers[len(row) :]) for row in rows], np.int64).reshape(-1, dimensions)
+    table = np.full((len(rows), dimensions), filler, np.int64)
+    lengths = np.fromiter(map(len, rows), np.int64, len(rows))
+    table[np.arange(dimensions) < lengths[:, None]] = np.fromiter(chain.from_iterable(rows), np.int64)
+    return table
 
 
 def shapes_of(tensors: Sequence[Tensor], dimensions: int) -> Ints:

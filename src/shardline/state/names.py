@@ -31,7 +31,8 @@ class Listing:
         return self._saved[name].name
 
     def get(self, name: str) -> Tensor | None:
-        return replace(self._saved[name], name=name) if name in self._saved else None
+        found = self._saved.get(name)
+        return found if found is None or found.name == name else replace(found, name=name)
 
     def names_under(self, prefix: str) -> list[str]:
         """Those that begin so, in order."""

@@ -5,6 +5,7 @@ In one protocol a tensor, or the local part of a DTensor, has methods that list 
 """
 
 import sys
+from itertools import chain
 from typing import Any
 
 import torch
@@ -21,6 +22,9 @@ MARKS = frozenset({_CHUNKS, _ITEMS, "local_sizes"})
 
 
 def says_where_it_lies(tensor: torch.Tensor) -> bool:
+    local = tensor._local_tensor if type(tensor) is DTensor else tensor
+    if type(local) in (torch.Tensor, torch.nn.Parameter) and MARKS.isdisjoint(chain(vars(tensor), vars(local))):
+        return False
     return _has_own(tensor, _CHUNKS) or _has_own(tensor, _ITEMS) or all(hasattr(tensor, each) for each in _FIELDS)
 
 

@@ -1,4 +1,4 @@
-"""Keeps a save that walks a large state from setting off a garbage collection of the whole process.
+"""Keeps a save or a restore that walks a large state from setting off a garbage collection of the whole process.
 
 Such a call makes a few objects for each tensor, and drops them at its end. Python takes those that outlive two young
 collections for lasting ones, and enough of those start a full collection, which stops a trainer for half a second.

@@ -9,7 +9,7 @@ import math
 import zlib
 from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator
-from itertools import combinations
+from itertools import combinations, compress
 from types import SimpleNamespace
 from typing import Any, NamedTuple
 
@@ -17,8 +17,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.errors import InvalidInputError
+from shardline.plan.boxes import c_strides, distinct, padded, starts_of
 from shardline.worker.devices import DeviceArray, Index, Read, Transfer, Typed
-from shardline.worker.state import Array, FlatState
+from shardline.worker.state import Array, FlatState, pointer_of
 
 _PAIRED_MAX = 64
 """Of more arrays than this whose bytes lie among each other, all are checked, since it takes long to try each pair."""
@@ -38,10 +39,7 @@ class Span(NamedTuple):
 
     @classmethod
     def of(cls, array: Array | DeviceArray) -> "Span":
-        memory, first, strides = (
-            (None, array.ctypes.data, array.strides) if isinstance(array, np.ndarray) else array.location()
-        )
-        return cls.at(memory, first, strides, array.shape, array.itemsize)
+        return cls.at(*_location(array), array.shape, array.itemsize)
 
     @classmethod
     def at(
@@ -114,7 +112,7 @@ class Aliases:
     """Make it before the state is filled. In `flat`, it puts a stand-in for each array that shares memory."""
 
     def __init__(self, flat: FlatState) -> None:
-        spans = {number: Span.of(array) for number, array in enumerate(flat.arrays) if _has_bytes(array)}
+        spans = {number: Span.of(flat.arrays[number]) for number in _suspects(flat.arrays)}
         self._checked: list[_Checked] = []
         for number in sorted(sharing_memory(spans)):
             box = flat.boxes[number]
@@ -191,6 +189,34 @@ def sharing_memory(spans: dict[int, Span]) -> set[int]:
             if spans[left].may_overlap(spans[right]):
                 found |= {left, right}
     return found
+
+
+def _suspects(arrays: list[Array | DeviceArray]) -> list[int]:
+    """Rule out all at once those whose range of bytes meets no other, and has room for each of their items."""
+    numbers = [number for number, array in enumerate(arrays) if _has_bytes(array)]
+    if not (held := [arrays[number] for number in numbers]):
+        return []
+    memories, firsts, all_strides = zip(*map(_location, held), strict=True)
+    shapes, itemsizes = [each.shape for each in held], np.array([each.itemsize for each in held], np.int64)
+    dimensions = max(1, *map(len, shapes))
+    lengths, strides = padded(shapes, dimensions, 1), padded(all_strides, dimensions, 0)
+    reaches = strides * (lengths - 1)
+    start = np.array(firsts, np.int64) + np.minimum(reaches, 0).sum(axis=1)
+    stop = start + abs(reaches).sum(axis=1) + itemsizes
+    is_suspect = ((strides != c_strides(lengths, itemsizes)) & (lengths > 1)).any(axis=1)
+    # Each memory's ranges come after those of the one before, so that one pass serves for all.
+    memory, size = distinct(memories)[1], np.zeros(len(held), np.int64)
+    np.minimum.at(lowest := np.full(len(held), start.max()), memory, start)
+    np.maximum.at(size, memory, stop - lowest[memory])
+    start, stop = (each + (starts_of(size) - lowest)[memory] for each in (start, stop))
+    order = np.argsort(start)
+    meets_earlier = start[order[1:]] < np.maximum.accumulate(stop[order])[:-1]
+    is_suspect[order[1:][meets_earlier]] = is_suspect[order[:-1][meets_earlier]] = True
+    return list(compress(numbers, is_suspect))
+
+
+def _location(array: Array | DeviceArray) -> tuple[Hashable, int, tuple[int, ...]]:
+    return (None, pointer_of(array), array.strides) if isinstance(array, np.ndarray) else array.location()
 
 
 def _clusters(spans: dict[int, Span]) -> Iterator[list[int]]:

@@ -184,7 +184,10 @@ class Pinned:
 
     def fill(self, state: State, **options: Unpack[RestoreOptions]) -> RestoreReport:
         """Fill the state in place. Hosts share the reading only in the first call, so make that the large one."""
-        flat = FlatState(state)
+        return self.fill_flat(without_collections(partial(FlatState, state)), **options)
+
+    def fill_flat(self, flat: FlatState, **options: Unpack[RestoreOptions]) -> RestoreReport:
+        """The same, for a caller that has flattened the state already. It uses `flat` up."""
         slots = [each for each in flat.slots if each.kind != PER_RANK and not each.is_keyed]
         own = self._own_values(flat, [each.name for each in slots], options) if slots and self.has_own_copies else {}
         with self.filling():
@@ -207,7 +210,7 @@ class Pinned:
 
         `values` has those that go into the state's arrays. Nothing is filled unless they fit.
         """
-        wholes = WholeArrays(flat := FlatState(state), values, self.reader.rank)
+        wholes = WholeArrays(flat := without_collections(partial(FlatState, state)), values, self.reader.rank)
         if wholes.arrays:
             wholes.fit({name: values[name] for name in wholes.names}, Fitting(**options))
         with self.filling(wholes.arrays):
@@ -229,8 +232,8 @@ class Pinned:
         self._skipped_array = self._skipped_array or (None if flat.boxes else first)
         member = self._link.protocol.member
         with self.filling(flat.arrays):
-            target = RestoreTarget(flat, member.rank, member.world_size, self.world_size, saved)
-            self._read(target)
+            sizes = member.rank, member.world_size, self.world_size
+            self._read(without_collections(partial(RestoreTarget, flat, *sizes, saved)))
         self.report = RestoreReport(self.step, tuple(missing), tuple(unexpected))
         return self.report
 

@@ -16,7 +16,7 @@ class WholeArrays:
 
     def __init__(self, flat: FlatState, names: Container[str], rank: int) -> None:
         self._targets: list[tuple[Box, Array]] = []
-        pairs, flat.boxes, flat.arrays = list(zip(flat.boxes, flat.arrays, strict=True)), [], []
+        pairs, flat.boxes, flat.arrays = zip(flat.boxes, flat.arrays, strict=True), [], []
         for box, array in pairs:
             if box.name in names and isinstance(array, np.ndarray) and _can_take(array, box):
                 self._targets.append((box, array))

@@ -1,7 +1,6 @@
 """Where the bytes of a state are at the moment of a save."""
 
 from collections.abc import Callable, Mapping
-from ctypes import c_size_t
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -11,11 +10,7 @@ from shardline.worker.devices import DeviceArray
 from shardline.worker.save.arriving import Arriving
 from shardline.worker.save.padding import padded_dtypes
 from shardline.worker.save.scalars import PackedScalars
-from shardline.worker.state import Array, Box
-
-_DATA_FIELD = object.__basicsize__
-"""Where an array object has the address of its first item. NumPy's binary interface fixes that, since `PyArray_DATA`
-is compiled into every extension. `array.ctypes.data` gives the same, but takes several times as long."""
+from shardline.worker.state import Array, Box, pointer_of
 
 
 @dataclass
@@ -40,7 +35,7 @@ class Sources:
         shared: dict[tuple[int, ...], tuple[int, ...]] = {}
         for position, array in enumerate(arrays, len(self.boxes)):
             if isinstance(array, np.ndarray):
-                self.pointers.append(c_size_t.from_address(id(array) + _DATA_FIELD).value)
+                self.pointers.append(pointer_of(array))
                 self.strides.append(shared.setdefault(strides := array.strides, strides))
             else:
                 self.on_devices[position] = array
