@@ -3,10 +3,13 @@
 from shardline.objects.interface import Objects
 from shardline.rpc.client import Client
 from shardline.tiers.interface import Tier
-from shardline.tiers.nodes.tier import NodeTier
 from shardline.tiers.objects.tier import ObjectTier
 
 
 def open_tier(client: Client, objects: Objects | None = None) -> Tier:
     """`objects` is None for a store of servers."""
-    return ObjectTier(objects) if objects else NodeTier(client)
+    if objects:
+        return ObjectTier(objects)
+    from shardline.tiers.nodes.tier import NodeTier  # the agent of a folder starts sooner without it
+
+    return NodeTier(client)
