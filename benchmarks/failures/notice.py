@@ -42,6 +42,7 @@ ROWS = {
     "sidecar": "Both do, and then an agent in a second container of each, as in deploy/kubernetes-sidecar.yml.",
     "elastic": "A worker is killed, and torchrun starts all again.",
     "elastic-alone": "The same with one pod.",
+    "elastic-grow": "A second pod joins, and torchrun starts all again. The time runs from that pod's start.",
     "finished": "The job ends by itself.",
 }
 
@@ -82,6 +83,14 @@ def until(condition: Callable[[], object]) -> None:
         time.sleep(0.02)
 
 
+def has_trained(pod: Pod) -> bool:
+    return any(each["step"] >= 8 for each in pod.said("step"))
+
+
+def resumed_since(began: float, pods: list[Pod]) -> list[dict[str, Any]]:
+    return [each for pod in pods for each in pod.said("resumed") if each["at"] > began]
+
+
 def a_worker(processes: list[psutil.Process]) -> list[psutil.Process]:
     return [each for each in processes if "-u" in each.cmdline()][-1:]
 
@@ -90,9 +99,12 @@ def a_worker(processes: list[psutil.Process]) -> list[psutil.Process]:
 def job(hosts: tuple[str, ...], network: Network, folder: Path, words: list[str], row: str = "") -> Iterator[list[Pod]]:
     pods = []
     for number, host in enumerate(hosts):
+        if number and row == "elastic-grow":
+            until(lambda: has_trained(pods[0]))
         network.plug_in(host)
-        options = f"--nnodes {len(hosts)} --nproc-per-node 2 --local-addr {network.addresses[host]} --rdzv-id job"
-        options += f" --rdzv-backend c10d --rdzv-endpoint {hosts[0]}:29400 --rdzv-conf is_host={number == 0}"
+        options = f"--nnodes {'1:' * (row == 'elastic-grow')}{len(hosts)} --nproc-per-node 2 --rdzv-id job"
+        options += f" --local-addr {network.addresses[host]} --rdzv-conf is_host={number == 0},last_call_timeout=1"
+        options += f" --rdzv-backend c10d --rdzv-endpoint {hosts[0]}:29400"
         options += " --max-restarts 3" * row.startswith("elastic")
         launcher = [sys.executable, "-m", "torch.distributed.run", *options.split()]
         script = str(Path(__file__).with_name("notice_job.py"))
@@ -115,24 +127,24 @@ def job(hosts: tuple[str, ...], network: Network, folder: Path, words: list[str]
 def measure(row: str, network: Network, folder: Path, words: list[str], grace: float) -> dict[str, Any]:
     hosts = _HOSTS[: 1 if row == "elastic-alone" else 2]
     with job(hosts, network, folder, [*words, *["8"] * (row == "finished")], row) as pods:
-        until(lambda: any(each["step"] >= 8 for each in pods[0].said("step")))
-        time.sleep(random.random())
+        until(lambda: has_trained(pods[0]))
+        time.sleep(random.random() * (row != "elastic-grow"))
         if row in ("first", "second"):
             is_second = "Hosting a coordinator" in (folder / f"agent-{hosts[1]}.log").read_text()
             pods = pods[::-1] if is_second == (row == "first") else pods
         ended, began = pods[:1] if row in ("first", "second") else pods, time.time()
         if row in ("run-crash", "elastic", "elastic-alone"):
             pods[-1].send(signal.SIGKILL, a_worker)
-        elif row != "finished":
+        elif row not in ("finished", "elastic-grow"):
             for pod in ended:
                 pod.send(signal.SIGTERM, lambda processes: processes if row == "everyone" else processes[:1])
                 time.sleep(_SKEW_SECONDS * (pod is not ended[-1]))
         if row.startswith("elastic"):
-            until(lambda: all(len(pod.said("resumed")) >= 4 for pod in pods))
-            resumed = [each for pod in pods for each in pod.said("resumed")[2:4]]
+            until(lambda: len(resumed_since(began, pods)) >= 2 * len(pods))
+            resumed = resumed_since(began, pods)
             restarted = min(each["at"] for each in resumed)
             steps = [each["step"] for pod in pods for each in pod.said("step") if each["at"] < restarted]
-            return compare(steps, resumed) | {"from_the_crash_seconds": max(each["at"] for each in resumed) - began}
+            return compare(steps, resumed) | {"restart_seconds": max(each["at"] for each in resumed) - began}
         is_limited = not row.startswith(("run", "finished"))
         until(lambda: sum(map(Pod.has_ended, ended)) == len(ended) or (is_limited and time.time() > began + grace))
         ending_seconds = time.time() - began

@@ -22,6 +22,7 @@ _TAKEN = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP, signal.SIGTST
 _OF_THE_TERMINAL = signal.SIGINT, signal.SIGQUIT, signal.SIGWINCH
 """A terminal sends these to the command as well."""
 _SENT_BY_THE_KERNEL = 0x80
+_UNSAFE = "shardline: The agent has ended, and this host's newest snapshot or save may not be committed. See its log."
 _AGENT = [b"-m", b"shardline", b"agent"]
 
 
@@ -68,7 +69,11 @@ def _stop_agents() -> None:
     """Each exits once nothing would be lost. Ctrl-C leaves them to it."""
     agents = _tell_agents(signal.SIGTERM, signal.SIGCONT)
     while agents and signal.sigwaitinfo(_TAKEN).si_signo != signal.SIGINT:
-        agents -= _reap().keys()
+        ended = _reap()
+        if any(ended.get(each) for each in agents):
+            with contextlib.suppress(OSError):  # whatever read the job's output may have gone
+                print(_UNSAFE, file=sys.stderr)
+        agents -= ended.keys()
 
 
 def _tell_agents(*signals: int) -> set[int]:

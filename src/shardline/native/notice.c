@@ -5,6 +5,7 @@
 
 #define _GNU_SOURCE
 #include <errno.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <signal.h>
 #include <stdatomic.h>
@@ -34,8 +35,13 @@ static int64_t milliseconds_now(void) {
 static int tell_agents_and_wait(void) {
     struct pollfd agents[SOCKETS_MAX];
     int count = 0;
-    for (int i = 0; i < SOCKETS_MAX; i++)
-        if (sockets[i]) agents[count++] = (struct pollfd){sockets[i] - 1, POLLOUT | POLLRDHUP, 0};
+    for (int i = 0; i < SOCKETS_MAX; i++) {
+        int descriptor = sockets[i] - 1;
+        if (descriptor < 0) continue;
+        /* Once the agent has hung up, another thread may close it and give its number to a new connection. */
+        int own = fcntl(descriptor, F_DUPFD_CLOEXEC, 3);
+        agents[count++] = (struct pollfd){own < 0 ? descriptor : own, POLLOUT | POLLRDHUP, 0};
+    }
     for (int64_t end = milliseconds_now() + terms.milliseconds, left; count && (left = end - milliseconds_now()) > 0;) {
         if (poll(agents, count, left) <= 0) continue;
         for (int i = count - 1; i >= 0; i--) {

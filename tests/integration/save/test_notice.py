@@ -172,6 +172,7 @@ def test_run_outlives_its_command_until_the_commit(cluster, uploads_held, how, s
         uploads_held.close()
         assert run.wait(PATIENCE) == status
         assert cluster.steps("run") == [3]
+        assert "may not be committed" not in run.stderr.read()
 
 
 def test_run_has_the_snapshot_committed_while_the_program_s_handler_hangs(hosted_folder):
@@ -190,6 +191,7 @@ def test_run_waits_no_longer_than_the_save_deadline(cluster, uploads_held):
         tell_to_exit(run, 3)
         assert run.wait(PATIENCE / 2) == 3
         assert cluster.steps("run") == []
+        assert "may not be committed" in run.stderr.read()
 
 
 @pytest.mark.parametrize("before", [[], RUN])
