@@ -25,10 +25,10 @@ import msgspec
 
 from shardline.admin.client import Admin
 from shardline.catalog import SqliteCatalog
-from shardline.cli.serving import run_server
 from shardline.coordinator.leader import LeaderSettings
 from shardline.coordinator.records import rules
 from shardline.coordinator.server import Coordinator
+from shardline.daemon.serving import run_server
 from shardline.format.manifest import Manifest, pack_manifest
 from shardline.format.records import Attempt, Checkpoint, RetentionChange, Run, SaveId
 from shardline.format.segments import Segment, encode, spans_of

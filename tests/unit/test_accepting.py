@@ -77,7 +77,7 @@ def test_a_connection_does_not_go_on_after_bytes_that_it_had_no_memory_to_keep()
 
 SERVER_WHOSE_LOOP_HAS_NO_MEMORY = """
 import asyncio, selectors
-from shardline.cli.serving import run_server
+from shardline.daemon.serving import run_server
 
 def fail_once(*_):
     selectors.DefaultSelector.select = select

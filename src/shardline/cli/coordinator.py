@@ -7,9 +7,10 @@ from typing import Annotated
 import typer
 
 from shardline.catalog import Catalog, EtcdCatalog, SqliteCatalog
-from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
+from shardline.cli.serving import Advertise, Listen, Logs, Metrics, advertised
 from shardline.coordinator.leader import LeaderSettings
 from shardline.coordinator.server import Coordinator
+from shardline.daemon.serving import LogFormat, begin_logging, run_server
 from shardline.limits import PIN_SECONDS
 from shardline.rpc import server
 from shardline.rpc.auth.tokens import server_token_from_environment

@@ -6,7 +6,8 @@ from typing import Annotated
 import typer
 
 from shardline.cli.options import Store
-from shardline.cli.serving import Advertise, Listen, LogFormat, Logs, Metrics, advertised, begin_logging, run_server
+from shardline.cli.serving import Advertise, Listen, Logs, Metrics, advertised
+from shardline.daemon.serving import LogFormat, begin_logging, run_server
 from shardline.errors import InvalidInputError
 from shardline.node.server import Node
 from shardline.rpc import server

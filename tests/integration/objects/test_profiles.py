@@ -150,7 +150,7 @@ def test_botocore_is_loaded_only_for_a_profile_of_an_s3_store(bucket, tmp_path, 
         (tmp_path / "config").write_text("[default]\nregion = us-east-1\n")
         monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
     program = (
-        "import sys, shardline.cli.agent as agent; store = sys.argv[1]; agent.host_token(store); "
+        "import sys, shardline.daemon.agent as agent; store = sys.argv[1]; agent.host_token(store); "
         "agent.open_objects(store, variables=agent.take_access_variables(store)); sys.exit('botocore' in sys.modules)"
     )
     subprocess.run([sys.executable, "-c", program, tmp_path if has_profile else bucket], check=True)

@@ -1,0 +1,151 @@
+"""An agent's process, from its settings to its end."""
+
+import asyncio
+import contextlib
+import logging
+import os
+import signal
+import socket
+import sys
+import tempfile
+from pathlib import Path
+
+import msgspec
+
+from shardline.agent.context import listen_for_peers
+from shardline.agent.key_loans import KeyLoans
+from shardline.agent.save import freeing
+from shardline.agent.save.folder import HostFolder
+from shardline.agent.save.keeping import former_ports
+from shardline.agent.save.room import Folders
+from shardline.agent.server import Agent, claim_host
+from shardline.copying.archive import Archive
+from shardline.daemon.serving import LogFormat, begin_logging, run_server
+from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
+from shardline.hosting.network import LOOPBACK
+from shardline.hosting.offices import Offices
+from shardline.objects.address import has_servers, is_folder
+from shardline.objects.interface import Objects
+from shardline.objects.opening import open_objects
+from shardline.protocol.agent_api import ArchiveSettings
+from shardline.rpc.config import check_store
+from shardline.rpc.host_address import folder_name
+from shardline.rpc.host_token import host_token, take_access_variables
+from shardline.rpc.metrics import Metric
+from shardline.rpc.racks import named_rack
+from shardline.rpc.server import listen
+from shardline.runtime.supervisor import END_IS_NEAR
+
+_SHARED_MEMORY, _OFF = Path("/dev/shm"), Path("off")
+
+
+VARIABLES = {
+    "idle_seconds": "SHARDLINE_AGENT_IDLE_SECONDS",
+    "peer_ports": "SHARDLINE_PEER_PORTS",
+    "warm": "SHARDLINE_WARM",
+    "memory_dir": "SHARDLINE_MEMORY_DIR",
+    "spill_dir": "SHARDLINE_SPILL_DIR",
+    "metrics": "SHARDLINE_AGENT_METRICS",
+    "log_format": "SHARDLINE_LOG_FORMAT",
+}
+
+
+class Settings(msgspec.Struct, frozen=True):
+    """The options of `shardline agent` that `VARIABLES` can give too."""
+
+    idle_seconds: float = 300
+    peer_ports: str = "0"
+    warm: bool = True
+    memory_dir: str | None = None
+    spill_dir: str | None = None
+    metrics: str | None = None
+    log_format: LogFormat = LogFormat.TEXT
+
+
+def run_for_workers(store: str, host: str) -> None:
+    """Return only if a variable needs the command line's parser, which knows more spellings and explains mistakes."""
+    given = {name: value for name, variable in VARIABLES.items() if (value := os.environ.get(variable))}
+    try:
+        settings = msgspec.convert(given, Settings, strict=False)
+    except msgspec.ValidationError:
+        return
+    try:
+        run_agent(store, host, settings)
+    except (ShardlineError, OSError) as error:
+        sys.exit(f"shardline: {error}")
+    sys.exit()
+
+
+def run_agent(store: str, host: str, settings: Settings, rack: str | None = None, stay: bool = False) -> None:
+    begin_logging(settings.log_format)
+    peer_ports, memory_dir, spill_dir = settings.peer_ports, _path(settings.memory_dir), _path(settings.spill_dir)
+    token = host_token(store := check_store(store), is_agent=True)
+    rack = named_rack(rack)
+    place = folder_name(store, host, token)
+    folders = _folders(place, None if memory_dir == _OFF else memory_dir, spill_dir)
+    if stay and memory_dir is None:
+        folders = folders._replace(memory=HostFolder(_SHARED_MEMORY / place, is_optional=True))
+    listener, peer_listener = claim_host(store, host, token, is_service=stay), None
+    former = former_ports(folders)  # the leader asks there before it gives a held snapshot up
+    if peer_ports != "off":
+        try:
+            peer_listener = listen_for_peers(store, peer_ports, former)
+        except UnavailableError as error:  # saves and restores work without peers
+            logging.warning("This host cannot mirror snapshots or share blocks yet, and will keep trying. %s", error)
+    variables, is_bucket = take_access_variables(store), not (has_servers(store) or is_folder(store))
+    key_loans = KeyLoans(store, variables, place) if is_bucket else None
+    offices = _offices(store, host, peer_ports, key_loans.objects if key_loans else None)
+    freeing.start()
+    role = Agent(store, token, peer_listener, settings.warm, host, folders, offices, _open_archive)
+    role.rack, role.key_loans = rack, key_loans
+
+    async def run() -> None:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)
+        asyncio.get_running_loop().add_signal_handler(END_IS_NEAR, role.expect_the_end)
+        signal.pthread_sigmask(signal.SIG_SETMASK, ())  # the worker that has started it may block signals
+        if peer_ports != "off" and not peer_listener:
+            role.listen_later(lambda: listen_for_peers(store, peer_ports, former))
+        await role.run(listener, settings.idle_seconds, stay)
+
+    def describe() -> list[Metric]:
+        return [*role.metrics(), *(offices.metrics() if offices else ())]
+
+    run_server(run, settings.metrics, describe, waits_for_port=True)
+    if role.is_out_of_time:
+        raise UnavailableError("The agent has stopped before the saves and snapshots of its host were committed.")
+
+
+def _path(text: str | None) -> Path | None:
+    return Path(text) if text else None
+
+
+def _offices(store: str, host: str, peer_ports: str, bucket: Objects | None) -> Offices | None:
+    if has_servers(store):
+        return None
+    from shardline.coordinator.run.coordinator import RunCoordinator  # an agent of servers starts sooner without it
+
+    def listen_for(is_private: bool) -> socket.socket:
+        return listen(f"{LOOPBACK}:0") if is_private or peer_ports == "off" else listen_for_peers(store, peer_ports)
+
+    return Offices(bucket or open_objects(store), host, listen_for, RunCoordinator)
+
+
+def _open_archive(settings: ArchiveSettings) -> Archive:
+    from shardline.admin.archive import StoreAsArchive  # most agents start sooner without it
+
+    return StoreAsArchive(settings)
+
+
+def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None) -> Folders:
+    """A folder that was named must be usable from the start. The temporary one is left alone until it is needed."""
+    for variable, root in ("SHARDLINE_MEMORY_DIR", memory_dir), ("SHARDLINE_SPILL_DIR", spill_dir):
+        if root and not root.is_absolute():  # an agent that a worker starts has another working folder
+            raise InvalidInputError(f"{variable} must be an absolute path, and is {str(root)!r}.")
+        try:
+            if root:
+                HostFolder(root / name).make()
+        except OSError as error:
+            raise InvalidInputError(f"{variable} cannot be used: {error.strerror}: {error.filename}.") from None
+    with contextlib.suppress(FileNotFoundError):  # as in a container whose file systems are all read-only
+        spill_dir = spill_dir or Path(tempfile.gettempdir())
+    return Folders(*(HostFolder(root / name) if root else None for root in (memory_dir, spill_dir)))
