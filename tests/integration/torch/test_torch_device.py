@@ -19,6 +19,7 @@ from shardline.limits import KIB
 from shardline.torch import tensors
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
+from shardline.worker.restore.loans import Borrower
 from shardline.worker.save.staging import Stager
 
 cuda, opened = standin_saves.cuda, standin_saves.opened
@@ -201,3 +202,25 @@ def test_a_page_locked_tensor_is_saved_as_its_queued_transfer_leaves_it(cuda, op
         assert ckpt.save(3, {"moment": offloaded}, overlap=overlap).wait(PATIENCE) == Outcome("committed")
         ckpt.restore(restored := {"moment": torch.zeros(ITEMS)})
     assert restored["moment"].all()
+
+
+@pytest.mark.parametrize("lent", ["intact", "damaged", "with no memory to spare"])
+def test_a_device_takes_loans_that_are_intact(cuda, opened, monkeypatch, lent):
+    def borrow(borrower, loan, *arguments):
+        if lent == "damaged" and len(loan.blocks) > 20:
+            loan.checksums = bytes(len(loan.checksums))
+        is_intact = copy(borrower, loan, *arguments)
+        taken.append(is_intact and len(loan.blocks) > 20)  # The state's tree comes in a small loan of its own.
+        return is_intact
+
+    taken, copy = [], Borrower.copy
+    monkeypatch.setattr(Borrower, "copy", borrow)
+    free = 0 if "no memory" in lent else math.inf
+    monkeypatch.setattr("shardline.worker.restore.device_target.available_bytes", lambda: free)
+    saved = {name: torch.randn(300, 500) for name in ("a", "b", "host")}
+    with opened() as ckpt:
+        assert ckpt.snapshot(1, saved).wait(PATIENCE).status == "held"
+        whole, part, host = OnGpu(torch.zeros(500, 300).T), OnGpu(torch.zeros(200, 70)), torch.zeros(300, 500)
+        ckpt.restore({"a": whole, "b": Shard(part, (300, 500), (50, 9)), "host": host}, "held")
+    assert whole.hidden.equal(saved["a"]) and part.hidden.equal(saved["b"][50:250, 9:79]) and host.equal(saved["host"])
+    assert any(taken) == (lent == "intact")

@@ -18,7 +18,7 @@ from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Placed, Rest
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.devices import DeviceArray
 from shardline.worker.restore.aliases import Aliases, Filled, one_object_error
-from shardline.worker.restore.device_target import DeviceTarget, WindowLocks
+from shardline.worker.restore.device_target import Borrow, DeviceTarget, OwnWindow, WindowLocks
 from shardline.worker.restore.fitting import Conversion, as_saved
 from shardline.worker.restore.lanes import LANES, Lane, run_in_lanes
 from shardline.worker.restore.loans import Borrower
@@ -67,7 +67,7 @@ class RestoreTarget:
             flat.boxes = [box._replace(name=saved[box.name].name) for box in flat.boxes]
         self.layout, self._box_of_row = layout_of(flat.boxes, rank, is_restore=True)
         self._receipts = Receipts(len(self._box_of_row))
-        self._borrower = Borrower()
+        self._borrower, self._own_window = Borrower(), OwnWindow()
         self.copied = self._receipts.runs
         """The worker's `Read` refers to this very list, so it is up to date when it is repeated to a new agent."""
 
@@ -75,8 +75,7 @@ class RestoreTarget:
         """Work out the copies for the agent's next plan. A large restore has many, one after the other."""
         if window:
             try:
-                self._window = window.mapped()
-                self._locks = WindowLocks(window)
+                self._window = WindowLocks(window.mapped())
             except OSError as error:  # a mapping takes a descriptor of its own, and address space
                 raise UnavailableError(f"Rank {self._rank} cannot map the restore's window: {error}.") from error
         elif not plan.id.number:  # the kernel drops a descriptor for which the receiver has no room
@@ -104,36 +103,45 @@ class RestoreTarget:
         targets = pointers[pieces.box] + dot(pieces.offset, strides)
         if any(are_on_device := [isinstance(array, DeviceArray) for array in arrays]):
             on_host = ~np.array(are_on_device)[pieces.box]
-            self._devices = DeviceTarget(pieces[~on_host], arrays, self._locks)
+            self._devices, self._all_pieces = DeviceTarget(pieces[~on_host], arrays), PieceFinder(pieces)
             pieces, targets, strides = pieces[on_host], targets[on_host], strides[on_host]
         self._copies = Copies.of(pieces.address, targets, pieces.itemsize, pieces.counts, pieces.strides, strides)
         self._finder = PieceFinder(pieces)
 
     def copy(self, fill: BlocksReady, arena: SharedMemory | None = None) -> None:
-        """A loan that adds nothing to `copied` is declined. A device declines all, since only the window is locked."""
+        """A loan that adds nothing to `copied` is declined."""
         self._receipts.require_plan(fill.plan)
-        if fill.loan:
-            if arena and not self._devices and self._borrower.copy(fill.loan, arena, self._copies, self._finder):
-                self._receipts.add(fill)
+        if not fill.loan:
+            self._copy_from(self._window, fill.ranges)
+        elif not (arena and self._borrow(fill, partial(self._borrower.copy, fill.loan, arena))):
             return
-        step = max(-(-sum(each.stop - each.start for each in fill.ranges) // LANES), _LANE_BYTES_MIN)
+        self._receipts.add(fill)
+
+    def _borrow(self, fill: BlocksReady, borrow: Borrow) -> bool:
+        if not self._devices:
+            return borrow(self._copies, self._finder)
+        if (ranges := self._own_window.fill(fill, borrow, self._all_pieces)) is not None:
+            self._copy_from(self._own_window.locks, ranges)
+        return ranges is not None
+
+    def _copy_from(self, window: WindowLocks, ranges: list[Placed]) -> None:
+        step = max(-(-sum(each.stop - each.start for each in ranges) // LANES), _LANE_BYTES_MIN)
         parts = (
             Placed(start, min(start + step, each.stop), each.offset + start - each.start)
-            for each in fill.ranges
+            for each in ranges
             for start in range(each.start, each.stop, step)
         )
         batches = batched_by_size(parts, lambda each: each.stop - each.start, step)
-        run_in_lanes([partial(self._copy_from_window, each) for each in batches])
+        run_in_lanes([partial(self._copy_to_host, window.pointer, each) for each in batches])
         if self._devices:
-            self._devices.copy(fill.ranges)
-        self._receipts.add(fill)
+            self._devices.copy(ranges, window)
 
-    def _copy_from_window(self, ranges: list[Placed], lane: Lane) -> bool:
+    def _copy_to_host(self, window: int, ranges: list[Placed], lane: Lane) -> bool:
         with lane.writing():
             for placed in ranges:
                 rows = self._finder.within(placed.start, placed.stop)
                 if rows.stop > rows.start:
-                    self._copies[rows].run_from(placed.start, placed.stop, self._window.pointer + placed.offset)
+                    self._copies[rows].run_from(placed.start, placed.stop, window + placed.offset)
         return True
 
     def end(self, ending: BlocksCopied) -> None:
