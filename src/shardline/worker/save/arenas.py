@@ -111,13 +111,19 @@ class ArenaSlot:
         if locker:
             lock_pages_once(arena, locker)
 
+    def begin_preparing(self, size: int) -> None:
+        """Leave the locking to `prepare`, since that could spoil the capture of a CUDA graph on another thread."""
+        arena = self._arena_of(size)
+        with contextlib.suppress(RuntimeError):  # The process is at its limit of threads.
+            self._take_own_thread()
+            self._begin_touching(arena)
+
     def reserve(self, size: int, locker: PageLocker | None) -> None:
         """Prepare an empty slot on a thread of its own, since the copies into other slots would queue behind it."""
         if self._arena is None:
             # Without a thread, a descriptor or memory, the slot's first copy gets it ready, or says what is lacking.
             with contextlib.suppress(StagingError, OSError, RuntimeError):
-                if not self._has_own_copy_thread:
-                    self._copy_thread, self._has_own_copy_thread = CopyThread(), True
+                self._take_own_thread()
                 self._begin_touching(self._arena_of(size), locker=locker)
 
     def arena_for_copy(self, size: int, deadline: float) -> Arena:
@@ -138,6 +144,10 @@ class ArenaSlot:
         arena, self._arena = self._arena, None
         if arena:
             arena.give_up()
+
+    def _take_own_thread(self) -> None:
+        if not self._has_own_copy_thread:
+            self._copy_thread, self._has_own_copy_thread = CopyThread(), True
 
     def _arena_of(self, size: int) -> Arena:
         self._stop_touching()
