@@ -14,6 +14,8 @@ from numpy.typing import NDArray
 
 from shardline import InvalidInputError
 
+_ARRAYS = jax.Array | jax.ShapeDtypeStruct
+
 
 class Box(NamedTuple):
     offset: tuple[int, ...]
@@ -29,7 +31,7 @@ class Holder(NamedTuple):
 
 
 def is_array(leaf: object) -> bool:
-    return isinstance(leaf, jax.Array | jax.ShapeDtypeStruct)
+    return isinstance(leaf, _ARRAYS)
 
 
 def is_key(leaf: Any) -> bool:
@@ -117,16 +119,17 @@ def assemble(
             for device, index in places
         ]
         array = jax.make_array_from_single_device_arrays(like.shape, sharding, terms, dtype=dtype)
-    elif len(sharding.device_set) > 1 or not sharding.is_fully_addressable:
+    elif is_committed or len(sharding.device_set) > 1 or not sharding.is_fully_addressable:
         array = jax.make_array_from_callback(shape, sharding, lambda index: part_at(_box_at(index, shape)), dtype)
     else:  # JAX may move an uncommitted array to the devices of any computation that uses it.
-        array = jax.device_put(part_at(Box((0,) * len(shape), shape)), sharding if is_committed else None)
+        array = jax.device_put(part_at(Box((0,) * len(shape), shape)))
     if is_key(like):
         return jax.random.wrap_key_data(array, dtype=like.dtype)
-    wanted = Format(layout_of(like) or array.format.layout, array.sharding)
+    made = array.format
+    wanted = Format(layout_of(like) or made.layout, made.sharding)
     if like.weak_type and not was_strong:
-        array = _weakly_typed(array)
-    return array if array.format == wanted else jax.device_put(array, wanted)
+        made = (array := _weakly_typed(array)).format
+    return array if made == wanted else jax.device_put(array, wanted)
 
 
 @jax.jit

@@ -3,6 +3,7 @@
 import secrets
 import struct
 from collections.abc import Iterator
+from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, TypeVar, Unpack
 
 import jax
@@ -11,10 +12,9 @@ from jax.experimental import multihost_utils
 
 import shardline
 from shardline import RestoreOptions, Save, State
-from shardline.adapter import StoreAddress, warn_of_passed_over
-from shardline.jax.arrays import is_array
+from shardline.adapter import StoreAddress, warn_of_passed_over, without_collections
 from shardline.jax.restoring import read_leaves
-from shardline.jax.saving import shards_of
+from shardline.jax.saving import Locator
 from shardline.jax.tree import Grown, StoredTree, named_leaves
 
 Tree = TypeVar("Tree")
@@ -37,7 +37,7 @@ class Checkpointer(shardline.Checkpointer):
     """
 
     def __init__(self, store: StoreAddress, run: str, **options: Any) -> None:
-        self._stored_tree = StoredTree()
+        self._stored_tree, self._locator = StoredTree(), Locator()
         if "launch" not in options:
             options["launch"] = _from_rank_0(secrets.token_bytes(8)).hex()
         super().__init__(store, run, rank=jax.process_index(), world_size=jax.process_count(), **options)
@@ -64,8 +64,11 @@ class Checkpointer(shardline.Checkpointer):
             tree = jax.tree.unflatten(grown.structure, read_leaves(pinned, grown, **applying))
             warn_of_passed_over(lost)
 
-        restored = self.restore_with_options(read, lambda _: leaves, options, step, rewind=rewind)
-        self.prepare_adapted(self.adapt(tree, False))
+        def read_at_once(pinned: shardline.Pinned, applying: RestoreOptions) -> None:
+            without_collections(partial(read, pinned, applying))
+
+        restored = self.restore_with_options(read_at_once, lambda _: leaves, options, step, rewind=rewind)
+        self.prepare_adapted(without_collections(partial(self.adapt, tree, False)))
         return restored, tree
 
     def commit(self, step: int, state: Any, *, generation: int = 0) -> None:
@@ -79,13 +82,7 @@ class Checkpointer(shardline.Checkpointer):
 
     def adapt(self, state: Any, overlap: bool) -> State:
         leaves, structure = named_leaves(state)
-        stored_tree = self._stored_tree.entries(state, leaves, structure)
-        for name, leaf in leaves.items():
-            if is_array(leaf):
-                leaves[name] = shards_of(name, leaf, overlap)
-            elif overlap and isinstance(leaf, np.ndarray):  # A JAX program has no `wait_staged` before it changes one.
-                leaves[name] = leaf.copy()
-        return leaves | stored_tree
+        return self._locator.locate(leaves | self._stored_tree.entries(state, leaves, structure), overlap)
 
     def choice_of_rank_0(self, own: tuple[int, int]) -> tuple[int, int] | None:
         step, number = struct.unpack("2q", _from_rank_0(struct.pack("2q", *own)))

@@ -1,6 +1,7 @@
 """Builds a pytree's leaves from a checkpoint. JAX arrays cannot be filled in place, so they go through host memory."""
 
 import copy
+import math
 from collections.abc import Mapping
 from dataclasses import replace
 from functools import partial
@@ -8,9 +9,10 @@ from typing import Any, Unpack
 
 import jax
 import numpy as np
+from numpy.typing import NDArray
 
 from shardline import InvalidInputError, Keyed, PerRank, Pinned, RestoreOptions, Shard
-from shardline.adapter import Contents
+from shardline.adapter import Contents, pointer_to
 from shardline.jax.arrays import (
     Box,
     assemble,
@@ -22,6 +24,8 @@ from shardline.jax.arrays import (
     unreduced_axes,
 )
 from shardline.jax.tree import Grown
+
+_ALIGNMENT = 64
 
 
 def read_leaves(pinned: Pinned, grown: Grown, **options: Unpack[RestoreOptions]) -> list[Any]:
@@ -75,7 +79,13 @@ def _room_for(name: str, leaf: Any, saved: Any) -> Any:
     if saved and saved.shape != shape and isinstance(leaf, jax.Array):  # `resize` leaves the rest as it is in `like`.
         data = local_data(leaf)
         return [Shard(np.array(data[at.device]).reshape(box.shape), shape, box.offset) for box, at in boxes.items()]
-    return [Shard(np.zeros(box.shape, dtype), shape, box.offset) for box in boxes]
+    return [Shard(_aligned_zeros(box.shape, dtype), shape, box.offset) for box in boxes]
+
+
+def _aligned_zeros(shape: tuple[int, ...], dtype: np.dtype[Any]) -> NDArray[Any]:
+    """JAX takes such memory as it is for an array on the host, and would copy any other."""
+    memory = np.zeros(math.prod(shape) * dtype.itemsize + _ALIGNMENT, np.uint8)
+    return np.ndarray(shape, dtype, memory, -pointer_to(memory.data) % _ALIGNMENT)
 
 
 def _leaf_from(name: str, leaf: Any, restored: Any, may_round: bool, was_strong: bool) -> Any:

@@ -1,37 +1,73 @@
-"""Turns JAX arrays into Shards, and reads their bytes for the local copy."""
+"""Finds the boxes of JAX arrays, and reads their bytes for the local copy."""
 
 import time
-from collections.abc import Callable, Hashable, Iterable
-from functools import cache, partial
-from typing import Any
+from collections.abc import Callable, Hashable, Iterable, Mapping
+from functools import partial
+from typing import Any, NamedTuple
 
 import jax
 import numpy as np
 from numpy.typing import NDArray
 
-from shardline import DeviceArray, InvalidInputError, Shard
-from shardline.jax.arrays import local_boxes, local_data, sharding_of, stored_type
+from shardline import DeviceArray, InvalidInputError
+from shardline.adapter import Box, LocatedState, Scalars, Sources, pack_plain
+from shardline.jax.arrays import is_array, local_boxes, local_data, sharding_of, stored_type
 
 _POLL_SECONDS = 0.0005
 
 
-def shards_of(name: str, leaf: Any, overlap: bool) -> list[Shard]:
-    """This reads no data, so it costs little in a save that is skipped, and `prepare` can take a ShapeDtypeStruct."""
-    shape, dtype = stored_type(leaf)
+class _Part(NamedTuple):
+    """A box that this process holds, and where."""
+
+    box: Box
+    device: jax.Device
+
+
+class Locator:
+    """One Checkpointer's. It keeps each array's boxes while its sharding, shape and dtype stay, but keeps no array."""
+
+    def __init__(self) -> None:
+        self._known: dict[str, tuple[object, list[_Part]]] = {}
+        self._scalars = Scalars()
+
+    def locate(self, leaves: Mapping[str, Any], overlap: bool) -> LocatedState:
+        """This reads no data, so it costs little in a save that is skipped, and `prepare` can take a ShapeDtypeStruct."""
+        last, known, values, boxes, arrays = self._known, {}, dict[str, Any](), list[Box](), list[Any]()
+        for name, leaf in leaves.items():
+            if not is_array(leaf):  # A JAX program has no `wait_staged` before it changes a NumPy array.
+                values[name] = leaf.copy() if overlap and isinstance(leaf, np.ndarray) else leaf
+                continue
+            signature = sharding_of(name, leaf), leaf.shape, leaf.dtype
+            if (kept := last.get(name)) is None or kept[0] != signature:
+                kept = signature, _parts_of(name, leaf)
+            known[name] = kept
+            for part in kept[1]:
+                boxes.append(part.box)
+                arrays.append(OnDevice(leaf, part, overlap))
+            if not kept[1]:
+                values[name] = []  # This says that the process holds no part.
+        (sources := Sources()).add(boxes, arrays)
+        others = (scalars := Scalars(self._scalars)).take_empty_lists(scalars.take_from("", values))
+        located = LocatedState(others, sources, scalars.pack(pack_plain, others))
+        self._known, self._scalars = known, scalars
+        return located
+
+
+def _parts_of(name: str, leaf: Any) -> list[_Part]:
+    (shape, dtype), sharding = stored_type(leaf), sharding_of(name, leaf)
     return [
-        Shard(OnDevice(name, leaf, device, box.shape, dtype, overlap), shape, box.offset, replica, replicas)
-        for box, (device, replica, replicas) in local_boxes(sharding_of(name, leaf), shape).items()
+        _Part(Box(name, dtype.name, shape, box.offset, box.shape, dtype.itemsize, *replica), device)
+        for box, (device, *replica) in local_boxes(sharding, shape).items()
     ]
 
 
 class OnDevice(DeviceArray):
     """The part of an array that one device holds."""
 
-    def __init__(
-        self, name: str, leaf: Any, device: jax.Device, shape: tuple[int, ...], dtype: np.dtype[Any], overlap: bool
-    ) -> None:
-        self.dtype, self.shape, self.itemsize = _name_of(dtype), shape, dtype.itemsize
-        self.name, self.leaf, self.device, self.overlap = name, leaf, device, overlap
+    def __init__(self, leaf: Any, part: _Part, overlap: bool) -> None:
+        box, self.device = part
+        self.name, self.dtype, self.shape, self.itemsize = box.name, box.dtype, box.shape, box.itemsize
+        self.leaf, self.overlap = leaf, overlap
 
     @staticmethod
     def plan_reads(arrays: Iterable[Any]) -> Callable[[Iterable[Any], float], bool]:
@@ -41,11 +77,11 @@ class OnDevice(DeviceArray):
         JAX finishes a queued transfer before it lets a later step overwrite the source, and the call does not wait.
         """
         data: dict[OnDevice, jax.Array] = {}
-        by_name: dict[str, dict[jax.Device, jax.Array]] = {}
-        for array in arrays:
-            if array.name not in by_name:
-                by_name[array.name] = local_data(_readable(array.name, array.leaf))
-            data[array] = by_name[array.name][array.device]
+        name, parts = None, {}
+        for array in arrays:  # An array's parts follow each other.
+            if array.name != name:
+                name, parts = array.name, local_data(_readable(array.name, array.leaf))
+            data[array] = parts[array.device]
         if any(array.overlap for array in data):
             hosts = [jax.sharding.SingleDeviceSharding(array.device, memory_kind="pinned_host") for array in data]
             data = dict(zip(data, jax.device_put(list(data.values()), hosts, may_alias=False), strict=True))
@@ -65,11 +101,6 @@ class OnDevice(DeviceArray):
 
     def write(self, part: Any, host: NDArray[np.uint8]) -> None:
         raise TypeError("A JAX array cannot be filled in place.")
-
-
-@cache  # NumPy works a name out anew each time, in Python.
-def _name_of(dtype: np.dtype[Any]) -> str:
-    return dtype.name
 
 
 def _readable(name: str, leaf: Any) -> jax.Array:
