@@ -6,12 +6,14 @@ as for torchao's float8 weights, nobody ever writes its memory. So the stager ge
 
 import contextlib
 import copy
+from functools import cached_property
 from typing import Any
 
 import torch
 from torch.distributed.tensor import DTensor
 
 from shardline import InvalidInputError
+from shardline.adapter import ReusedMemory
 from shardline.torch.insides import ShardedTensor, StateDictStager, default_stager, needing, private
 from shardline.torch.protocols import says_where_it_lies
 from shardline.torch.tensors import PLAIN_TYPES, bytes_of, data_of
@@ -20,17 +22,17 @@ from shardline.torch.tensors import PLAIN_TYPES, bytes_of, data_of
 def staged(state: dict[str, Any]) -> Any:
     if stager := default_stager():
         with contextlib.closing(stager):
-            mend(stager)
+            mend(stager, _CopierWithKeptMemory)
             return stager.stage(state)
     walk = private("torch.distributed._state_dict_utils", "_iterate_state_dict")
     with torch.no_grad():
         return walk(state, *[lambda tensor, *_: _on_host(tensor)] * 3, type_check=False)
 
 
-def mend(stager: object) -> None:
+def mend(stager: object, kind: "type[_Copier] | None" = None) -> None:
     """This changes nothing for the tensors that the stager copies correctly by itself."""
     if type(copier := getattr(stager, "_state_dict_stager", None)) is StateDictStager:
-        copier.__class__ = _Copier
+        copier.__class__ = kind or _Copier
 
 
 class _Copier(StateDictStager):
@@ -44,6 +46,19 @@ class _Copier(StateDictStager):
         if is_wrapper and type(made) is not type(x):
             raise InvalidInputError(f"`async_save` cannot copy a {type(x).__name__}. Use `dcp.save`.")
         return made
+
+
+class _CopierWithKeptMemory(_Copier):
+    @cached_property
+    def _memory(self) -> ReusedMemory:
+        return ReusedMemory()
+
+    def _stage_untyped_storage(self, storage: Any, *_: Any, **__: Any) -> Any:
+        return torch.from_numpy(self._memory.take(storage.nbytes())).untyped_storage().copy_(storage)
+
+    def close(self) -> None:
+        vars(self).pop("_memory", None)
+        super().close()
 
 
 def _items_of(tensor: torch.Tensor) -> torch.Tensor:
