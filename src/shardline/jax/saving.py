@@ -31,7 +31,7 @@ class Locator:
         self._scalars = Scalars()
 
     def locate(self, leaves: Mapping[str, Any], overlap: bool) -> LocatedState:
-        """This reads no data, so it costs little in a save that is skipped, and `prepare` can take a ShapeDtypeStruct."""
+        """This reads no data, so a save that is skipped costs little, and `prepare` can take a ShapeDtypeStruct."""
         last, known, values, boxes, arrays = self._known, {}, dict[str, Any](), list[Box](), list[Any]()
         for name, leaf in leaves.items():
             if not is_array(leaf):  # A JAX program has no `wait_staged` before it changes a NumPy array.
@@ -56,8 +56,8 @@ class Locator:
 def _parts_of(name: str, leaf: Any) -> list[_Part]:
     (shape, dtype), sharding = stored_type(leaf), sharding_of(name, leaf)
     return [
-        _Part(Box(name, dtype.name, shape, box.offset, box.shape, dtype.itemsize, *replica), device)
-        for box, (device, *replica) in local_boxes(sharding, shape).items()
+        _Part(Box(name, dtype.name, shape, box.offset, box.shape, dtype.itemsize, replica, replicas), device)
+        for box, (device, replica, replicas) in local_boxes(sharding, shape).items()
     ]
 
 

@@ -58,7 +58,7 @@ class _CopierWithKeptMemory(_Copier):
 
     def close(self) -> None:
         vars(self).pop("_memory", None)
-        super().close()
+        super().close()  # type: ignore[no-untyped-call]
 
 
 def _items_of(tensor: torch.Tensor) -> torch.Tensor:
