@@ -35,6 +35,10 @@ class _Group(NamedTuple):
     is_at_once: bool
 
 
+Copies = list[tuple[_Group, list[torch.Tensor]]]
+"""Each group with its sources."""
+
+
 class CloneMemory:
     def __init__(self, device: torch.device) -> None:
         self._device, self._size = device, 0
@@ -54,15 +58,18 @@ class CloneMemory:
                 return False
         return True
 
-    def fill(self, sources: list[Source], parts: list[Cloned]) -> None:
-        """Copy on the trainer's own stream, where every later kernel and replay of a graph comes after that."""
+    def copies_of(self, sources: list[Source], parts: list[Cloned]) -> Copies:
         assert self.bytes is not None
         forms = [source.form for source in sources]
         if self._views[0] is not parts or self._views[1] != forms:
             self._views = parts, forms, _groups(self.bytes.view(-1), sources, parts)
+        return [(group, [sources[number].view for number in group.numbers]) for group in self._views[2]]
+
+    def fill(self, copies: Copies) -> None:
+        """Copy on the trainer's own stream, where every later kernel and replay of a graph comes after that."""
+        assert self.bytes is not None
         note_use(self.bytes)
-        for numbers, targets, is_at_once in self._views[2]:
-            views = [sources[number].view for number in numbers]
+        for (_, targets, is_at_once), views in copies:
             if is_at_once:
                 torch._foreach_copy_(targets, views)
             else:

@@ -2,6 +2,7 @@
 
 import gc
 import math
+import secrets
 import threading
 import weakref
 
@@ -10,12 +11,13 @@ import pytest
 import standin_saves
 import torch
 from harness import PATIENCE
+from overlapping import save_around
 from standin_device import OnGpu
 from standin_saves import ITEMS, assert_saves_exactly, weights
 from torch import nn
 
 from shardline import Keyed, Outcome, PerRank, Shard
-from shardline.torch import hashing, tensors, values
+from shardline.torch import Checkpointer, hashing, tensors, values
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.save import device_plan
@@ -181,3 +183,29 @@ def test_a_tensor_in_a_plain_value_is_saved_without_a_wait_for_kernels(cuda, ope
     for each in found["own"].value[0], found["keyed"].value["t"], found["betas"][0]:
         assert each.tolist() == [0, 1, 2]
     assert found["own"].value[1].tolist() == [0, 1, 2, 3]
+
+
+def test_the_kept_views_follow_tensors_that_move_or_change_their_strides(healthy, monkeypatch):
+    """The views are kept only for plain tensors, so here those on the CPU pass for a device's."""
+    monkeypatch.setattr(tensors, "is_on_host", lambda _: False)
+    monkeypatch.setattr(tensors, "is_cuda", lambda _: True)
+    monkeypatch.setattr("shardline.torch.clones.has_room", lambda *_: True)
+    state = {name: nn.Parameter(torch.randn(30, 30), False) for name in "abc"}
+    changes = [
+        lambda: None,
+        lambda: state["a"].add_(1),
+        lambda: state["b"].set_(torch.randn(30, 30)),
+        lambda: state["b"].t_(),
+        lambda: state.update(a=state["c"], c=state["a"]),
+        lambda: state.update(d=torch.randn(1000)),
+    ]
+    with Checkpointer(healthy.store, secrets.token_hex(8), host=healthy.host("host-0"), timeout=PATIENCE) as ckpt:
+        for step, change in enumerate(changes):
+            change()
+            expected = {name: each.clone() for name, each in state.items()}
+            assert save_around(ckpt, state, lambda: state["a"].neg_(), step) == Outcome("committed")
+            ckpt.restore(found := {name: torch.zeros_like(each) for name, each in state.items()})
+            assert all(found[name].equal(each) for name, each in expected.items())
+        memory = weakref.ref(state.pop("d").untyped_storage())
+        ckpt._copy_thread.finish()
+        assert memory() is None

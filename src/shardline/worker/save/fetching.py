@@ -3,8 +3,9 @@
 import contextlib
 from collections.abc import Callable, Hashable, Iterable, Mapping
 from functools import partial
+from operator import is_
 from typing import Any, NamedTuple
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, ref
 
 import numpy as np
 from numpy.typing import NDArray
@@ -54,6 +55,7 @@ class Fetcher:
 
     def __init__(self) -> None:
         self._kept: _Kept | None = None
+        self._last: tuple[_Kept | None, list[ref[DeviceArray]]] = None, []
         self._scratches: list[Arena] = []
         self._clones: list[Clones] = []
         """Like the scratches, only those that are not in use. A call may fetch while the copy thread does."""
@@ -80,16 +82,21 @@ class Fetcher:
         return Fetch(run, bool(unchanging or clones))
 
     def release(self) -> None:
-        self._kept, self._scratches, self._clones = None, [], []
+        self._kept, self._last, self._scratches, self._clones = None, (None, []), [], []
 
     def _kept_for(self, rows: Rows, on_devices: Mapping[int, DeviceArray]) -> _Kept:
         kept = kept if (kept := self._kept) and kept.plan.rows is rows else None
+        arrays = on_devices.values()
+        # An adapter that keeps its arrays between saves is spared the rest. Weak references keep no memory alive.
+        refs, last = list(map(ref, arrays)), self._last
+        if kept and kept is last[0] and kept.plan.placement.boxes == list(on_devices) and all(map(is_, refs, last[1])):
+            return kept
         shared = kept.shared if kept else set(rows.boxes[unstaged_parts(rows.held, rows.owned)[0]].tolist())
         hashers = [each.hasher() if box in shared else None for box, each in on_devices.items()]
-        arrays = on_devices.values()
         placement = Placement(list(on_devices), [len(a.shape) for a in arrays], [a.device for a in arrays], hashers)
         if not kept or kept.plan.placement != placement:
             self._kept = kept = _Kept(DevicePlan(rows, placement), shared, WeakKeyDictionary())
+        self._last = kept, refs
         return kept
 
     def _clone(self, plan: DevicePlan, arrays: list[DeviceArray]) -> Clones:
