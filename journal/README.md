@@ -70,6 +70,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Staying within a host's memory](staging-memory.md)
 - [The agent's buffers and the memory that is free](buffers-and-free-memory.md)
 - [Waiting for transfers to page-locked tensors](page-locked-tensors.md)
+- [One kept clone, and a hash on the device](a-kept-clone.md)
 - [Overlap without guesses](overlap-without-guesses.md)
 - [Guarding overlapped saves](guarding-overlapped-saves.md)
 - [Not waiting at all: overlapped copies and warm restores](overlap-and-warm-restores.md)
@@ -201,6 +202,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Narrower excuses](narrower-excuses.md)
 - [The kinds of fault that the checkers never made](kinds-of-fault.md)
 - [Careless programs against the rules and the snapshots](careless-programs.md)
+- [Going wide with JAX and the DCP backend](going-wide-with-adapters.md)
 - [Attacking the adapters](attacking-the-adapters.md)
 - [The suspicions that nobody had tried](suspects.md)
 - [Leads that have no test](last-leads.md)

@@ -127,8 +127,8 @@ def test_a_job_killed_during_a_save_resumes_on_either_layout(
                 os.kill(cluster.agent(f"host-{rank}"), signal.SIGKILL)
             job.kill()
     assert cluster.steps("run") == [SAVED_STEP]
-    # All four devices hold the table, and each of two processes has read its own half, the other's and the whole.
-    assert all(2 <= first["bytes_read"] / TABLE_BYTES < 2.05 for (first,) in job.records("bytes_read"))
+    # All four devices hold the table, and each of two processes has read its own half and the other's.
+    assert all(1 <= first["bytes_read"] / TABLE_BYTES < 1.05 for (first,) in job.records("bytes_read"))
     for layout in (FIRST, OTHER):
         assert_resumes(store, layout, tmp_path, uninterrupted.steps)
 
@@ -139,12 +139,12 @@ def test_a_killed_job_resumes_from_its_snapshot_through_a_folder(hosted_folder, 
     assert_resumes(hosted_folder.store, OTHER, tmp_path, uninterrupted.steps)
 
 
-def test_a_process_reads_a_replica_once_beside_the_parts_that_it_writes_or_checks(store: str, tmp_path: Path) -> None:
-    """Each of three writes a third. The first checks the other two thirds, and the second checks the first's."""
+def test_a_process_reads_a_replica_once(store: str, tmp_path: Path) -> None:
+    """Each of three writes a third. It reads the rest only to hash it."""
     with started(store, "save", OTHER, tmp_path, tmp_path) as job:
         job.wait_for("loss", LAST_STEP - 1)
     shares = sorted(only["bytes_read"] / TABLE_BYTES for (only,) in job.records("bytes_read"))
-    assert all(-1e-9 < share - 1 - thirds / 3 < 0.05 for share, thirds in zip(shares, (1, 2, 3), strict=True))
+    assert len(shares) == 3 and all(1 <= share < 1.05 for share in shares)
 
 
 def test_a_killed_job_resumes_from_its_last_overlapped_snapshot_on_either_layout(

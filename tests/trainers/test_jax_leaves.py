@@ -221,8 +221,8 @@ def test_a_commit_waits_for_the_steps_that_are_queued(ckpt: Checkpointer) -> Non
 
 
 def test_a_box_that_several_devices_hold_is_given_once(ckpt: Checkpointer) -> None:
-    shards = ckpt.adapt([matrix(), matrix("x")], False)
-    assert [[(each.offset, each.replicas) for each in shards[name]] for name in "01"] == [
+    boxes = ckpt.adapt([matrix(), matrix("x")], False).sources.boxes
+    assert [[(each.offset, each.replicas) for each in boxes if each.name == name] for name in "01"] == [
         [((0, 0), 1)],
         [((0, 0), 1), ((4, 0), 1)],
     ]

@@ -119,10 +119,10 @@ def assemble(
             for device, index in places
         ]
         array = jax.make_array_from_single_device_arrays(like.shape, sharding, terms, dtype=dtype)
-    elif is_committed or len(sharding.device_set) > 1 or not sharding.is_fully_addressable:
+    elif len(sharding.device_set) > 1 or not sharding.is_fully_addressable:
         array = jax.make_array_from_callback(shape, sharding, lambda index: part_at(_box_at(index, shape)), dtype)
     else:  # JAX may move an uncommitted array to the devices of any computation that uses it.
-        array = jax.device_put(part_at(Box((0,) * len(shape), shape)))
+        array = jax.device_put(part_at(Box((0,) * len(shape), shape)), sharding if is_committed else None)
     if is_key(like):
         return jax.random.wrap_key_data(array, dtype=like.dtype)
     made = array.format
