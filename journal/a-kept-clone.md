@@ -16,8 +16,6 @@ With 64 replicas a rank stored 1/64 of its bytes, but cloned, fetched and hashed
 - **One Triton kernel hashes what is not staged.** The agent adds the hash of the staged bytes, so a wrong kernel or a bad transfer fails a save and spoils none. At its first use on a device the kernel must agree with the host on six ranges, which begin and end within words and blocks. Otherwise the host hashes, as it does for tensors that are not contiguous.
 - **A tensor in a plain value** is queued into page-locked memory. The call packs the value to learn its size, and the copy thread packs it again. A tensor that is a dict's key or in a set still makes the call wait.
 
-FIGURES
-
 ## What else was weighed
 
 | Option | Why not |
