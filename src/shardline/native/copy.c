@@ -1,6 +1,7 @@
 /* Copies whole lists of strided boxes in one call, without the GIL. See copy.py for the table's columns. */
 
 #include "hash.h"
+#include "prefetch.h"
 
 #include <pthread.h>
 #include <setjmp.h>

@@ -1,6 +1,7 @@
 /* The hash by which copies are compared. hashing.py defines it. */
 
 #include "hash.h"
+#include "prefetch.h"
 
 #ifdef __x86_64__
 #include <immintrin.h>

@@ -5,9 +5,13 @@
  * measure.py fills in the structs, and journal/the-last-sound-step.md has the speeds. */
 
 #include "measure.h"
+#include "prefetch.h"
 
 #include <float.h>
 #include <string.h>
+#ifdef __x86_64__
+#include <immintrin.h>
+#endif
 
 #define INLINE static inline __attribute__((always_inline))
 #define MAX(a, b) ((a) > (b) ? (a) : (b))
@@ -129,7 +133,7 @@ INLINE double sum_of_lanes(const float *lanes) {
 INLINE int64_t scan_float32(const Bits32 *items, int64_t count, float scale, double *sum) {
     LANES_OF(sums);
     int32_t highests[LANES] = {0}, highest = 0;
-    for (int64_t i = 0; i < count; i += LANES)
+    for (int64_t i = 0; i < count; i += LANES, PREFETCH_AHEAD(items + i), PREFETCH_AHEAD(items + i + LANES / 2))
         for (int j = 0; j < LANES; j++) {
             int32_t magnitude = items[i + j] & 0x7fffffff;
             float value = as_float(magnitude) * scale;
@@ -151,7 +155,7 @@ INLINE int64_t highest_of_16(const Bits16 *items, int64_t count) {
 INLINE int64_t scan_bfloat16(const Bits32 *pairs, int64_t count, float scale, double *sum) {
     LANES_OF(lows);
     LANES_OF(highs);
-    for (int64_t i = 0; i < count / 2; i += LANES)
+    for (int64_t i = 0; i < count / 2; i += LANES, PREFETCH_AHEAD(pairs + i), PREFETCH_AHEAD(pairs + i + LANES / 2))
         for (int j = 0; j < LANES; j++) {
             float low = as_float(pairs[i + j] << 16) * scale, high = as_float(pairs[i + j] & 0xffff0000) * scale;
             lows[j] += low * low, highs[j] += high * high;
@@ -173,8 +177,49 @@ INLINE int64_t scan_float64(const Bits64 *items, int64_t count, double *sum) {
     return highest;
 }
 
+#ifdef __x86_64__
+static inline int has_avx2(void) { return __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma"); }
+
+/* For the formats that are a float16 but for a shift and a scale. The processor then converts them, subnormals too.
+ * Every one that has AVX2 can. */
+__attribute__((target("avx2,fma,f16c"))) static int64_t scan_as_halves(const Format *format, const uint8_t *items,
+                                                                     int64_t count, double *sum) {
+    __m256i halves[PIECE_ITEMS / 16];
+    int64_t highest = 0, step = 64 * format->bytes;
+    const uint8_t *source = items;
+    if (format->bytes == 1) {
+        __m256i mask = _mm256_set1_epi8(format->mask), shift = _mm256_set1_epi16(1 << (10 - format->mantissa_bits));
+        __m256i highests = _mm256_setzero_si256();
+        for (int64_t i = 0; i < count / 32; i++) {
+            __m256i magnitudes = _mm256_loadu_si256((const __m256i *)items + i) & mask;
+            highests = _mm256_max_epu8(highests, magnitudes);
+            halves[2 * i] = _mm256_mullo_epi16(magnitudes & _mm256_set1_epi16(0xff), shift);
+            halves[2 * i + 1] = _mm256_mullo_epi16(_mm256_srli_epi16(magnitudes, 8), shift);
+        }
+        for (int j = 0; j < 32; j++) highest = MAX(highest, ((const uint8_t *)&highests)[j]);
+        if (format->nan >= 0 && memchr(items, format->nan, count)) return INT64_MAX;
+        items = (const uint8_t *)halves;
+    } else
+        highest = highest_of_16((const Bits16 *)items, count);
+    __m256 sums[8] = {0};
+    for (int64_t i = 0; i < count / 8; i += 8, source += step, PREFETCH_AHEAD(source), PREFETCH_AHEAD(source + step / 2))
+        for (int j = 0; j < 8; j++) {
+            __m256 values = _mm256_cvtph_ps(_mm_loadu_si128((const __m128i *)items + i + j));
+            sums[j] = _mm256_fmadd_ps(values, values, sums[j]);
+        }
+    float lanes[LANES];
+    for (int j = 0; j < 4; j++) _mm256_storeu_ps(lanes + 8 * j, sums[j] + sums[j + 4]);
+    double scale = as_double((uint64_t)(1023 + 15 - format->bias) << 52);
+    *sum = sum_of_lanes(lanes) * scale * scale;
+    return highest;
+}
+#endif
+
 /* For the formats of `bytes` bytes whose squares all fit in a float. This is `value_of` without a branch. */
 INLINE int64_t scan_narrow(const Format *format, int bytes, const uint8_t *items, int64_t count, double *sum) {
+#ifdef __x86_64__
+    if (format->largest >> format->mantissa_bits < 31 && has_avx2()) return scan_as_halves(format, items, count, sum);
+#endif
     LANES_OF(sums);
     uint32_t mask = format->mask, shift = 23 - format->mantissa_bits, rebias = (127 - format->bias) << 23;
     float least_normal = as_float(rebias + (1 << 23));
@@ -284,7 +329,7 @@ __attribute__((target("avx2,fma"))) static void measure_with_avx2(Meter *meter, 
 
 void measure(Meter *meter, const uint8_t *bytes, int64_t size) {
 #ifdef __x86_64__
-    if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma")) return measure_with_avx2(meter, bytes, size);
+    if (has_avx2()) return measure_with_avx2(meter, bytes, size);
 #endif
     measure_runs(meter, bytes, size);
 }
