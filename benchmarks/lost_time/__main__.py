@@ -1,6 +1,7 @@
 """The seconds that each accelerator loses in a day, with PyTorch DCP and with Shardline. Run it from the root:
 
     python -m benchmarks.lost_time calls > lost.jsonl        # 6 minutes, 16 cores, 70 GB; needs torch
+    python -m benchmarks.lost_time replicas >> lost.jsonl    # 1 minute, 8 cores, 35 GB; needs torch
     python -m benchmarks.lost_time failures >> lost.jsonl    # 4 minutes, 32 cores, 90 GB; needs `unshare` and `tc`
     python -m benchmarks.lost_time report lost.jsonl
 
@@ -40,6 +41,20 @@ def calls(
     for way in ways.split(","):
         with TemporaryDirectory(prefix="lost-time-", dir=parent) as folder:
             _print(calls={way: measure(Settings(way, worker_gb, ranks, count, device, tokens), Path(folder))})
+
+
+@app.command()
+def replicas(
+    replica_gb: Annotated[float, typer.Option(help="What each rank holds. The model scales it up.")] = 4,
+    ranks: Annotated[int, typer.Option(min=1, help="Those of one host.")] = 8,
+    count: Annotated[int, typer.Option(min=2, help="The calls that are timed in each way.")] = 16,
+    parent: Folder = None,
+) -> None:
+    """Measure what the comparison of replicas adds to a call."""
+    from benchmarks.lost_time.replicas import measure
+
+    with TemporaryDirectory(prefix="lost-time-", dir=parent) as folder:
+        _print(replicas=measure(ranks, replica_gb, count, Path(folder)))
 
 
 @app.command()

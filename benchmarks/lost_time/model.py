@@ -4,7 +4,13 @@ import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
+from shardline.plan.fingerprints import TURNS
+
 DAY, WORKER_GB = 86_400, 2.44
+REPLICA_GB, REPLICAS = 26, 64
+"""What a rank of the first target holds of declared replicas, and how many ranks hold each."""
+DEVICE_GB_S = 4000
+"""Assumed: five sixths of the bandwidth of an H200's memory."""
 STORED_RATIO = 1.5
 """A commit takes its time with parity. DCP is charged the same, since its checkpoints must survive a lost node too."""
 
@@ -90,6 +96,29 @@ class Cost(NamedTuple):
     queued: float = math.nan
     call_cpu: float = math.nan
     """These two explain the others, as calls.py says."""
+
+
+class Comparing(NamedTuple):
+    """What replicas cost the slowest rank, in milliseconds. The first three are for each GB in the host's memory."""
+
+    blocking: float
+    in_turns: float
+    call: float
+    device_call: float
+    """What a snapshot on the path for devices adds to a step on the host, whatever its bytes."""
+
+
+def stalls_with_replicas(call_ms: float, found: Comparing) -> dict[str, float]:
+    """The first target's stall in ms. A device clones the rank's own share and hashes the rest, between its kernels."""
+    clone_ms, hash_ms = (1e3 * each / DEVICE_GB_S for each in (2 * WORKER_GB, REPLICA_GB))
+    own_ms = WORKER_GB * found.blocking
+    return {
+        "On an accelerator": found.device_call + clone_ms + hash_ms,
+        "On an accelerator, in turns": found.device_call + clone_ms + hash_ms / TURNS,
+        "In the host's memory": call_ms + REPLICA_GB * found.call,
+        "... without `overlap`": own_ms + REPLICA_GB * found.blocking,
+        "... without `overlap`, in turns": own_ms + REPLICA_GB * found.in_turns,
+    }
 
 
 class Loss(NamedTuple):

@@ -27,6 +27,11 @@ def test_calls_are_timed_in_a_training_loop(tmp_path):
     assert 0 < in_call <= worst
 
 
+def test_the_comparison_of_replicas_is_timed(tmp_path):
+    found = printed("replicas", "--replica-gb", 0.01, "--ranks", 1, "--count", 2, "--dir", tmp_path)["replicas"]
+    assert len(found) == 4 and min(found[:3]) > 0
+
+
 @pytest.mark.skipif(not is_possible(), reason="It needs network namespaces.")
 def test_a_job_loses_a_host_and_resumes_from_a_snapshot(tmp_path):
     options = "--targets", "trial", "--restores", "held", "--count", 1, "--dir", tmp_path
@@ -41,8 +46,12 @@ def test_a_day_adds_up(tmp_path):
         "first held host": [[20, 3.8]],
         "first held many": [[None, 8.8]],
     }
-    (path := tmp_path / "lines").write_text(json.dumps({"calls": costs, "failures": losses}))
+    (path := tmp_path / "lines").write_text(
+        json.dumps({"calls": costs, "failures": losses, "replicas": [100, 10, 1, 3]})
+    )
     done = run("report", path)
     # 4,320 calls of 5 ms. 1.58 * 10 + 0.4 * 20 + 0.02 * 637 are redone, and 1.58 * 2 + 0.4 * 5 + 0.02 * 10 are waits.
     assert '"held")` | 22 | 37 | 5 | 64 |' in done.stdout and "every 200 s | 216 | 274 | 0 | 490 |" in done.stdout
+    # A device reads and writes 2.44 GB and reads 26 GB at 4,000 GB/s, which adds 7.72 ms. The host marks 26 GB in 26.
+    assert "| On an accelerator | 46 | 37 | 5 | 88 |" in done.stdout and "host's memory | 134 |" in done.stdout
     assert done.returncode == 0
