@@ -9,6 +9,7 @@ See journal/declaring-ddp-s-replicas.md.
 
 import contextlib
 import hashlib
+import threading
 import time
 from collections import defaultdict
 from collections.abc import Container, Mapping
@@ -58,15 +59,49 @@ class _Entry(NamedTuple):
         return cls(box.name, box.dtype, box.shape, group.rank(), group.size())
 
 
+class _Offers:
+    """Counts the offers in the store. A thread does that, since the store's process may be paused."""
+
+    def __init__(self, group: dist.ProcessGroup | None, launch: str) -> None:
+        self._group, self._launch, self._sent = group, launch, set[str]()
+        self._asking = threading.Thread()
+        self.accepted = set[_Entry]()
+        self.open: dict[str, list[_Entry]] = {}
+        """By their keys in the store, the offers that some ranks have yet to make."""
+
+    def make(self, group: dist.ProcessGroup, entries: list[_Entry]) -> None:
+        terms = dist.get_process_group_ranks(group), sorted(each[:3] for each in entries)
+        self.open[f"shardline/{self._launch}/replicas/{hashlib.sha256(repr(terms).encode()).hexdigest()}"] = entries
+
+    def ask(self, seconds: float) -> None:
+        """Wait up to this long for all open offers to be accepted."""
+        if self.open and not self._asking.is_alive():
+            self._asking = threading.Thread(target=self._count, args=(time.monotonic() + seconds,), daemon=True)
+            with contextlib.suppress(RuntimeError):  # The system gives no thread.
+                self._asking.start()
+                self._asking.join(seconds)
+
+    def _count(self, deadline: float) -> None:
+        with contextlib.suppress(RuntimeError, ValueError):  # The store has gone, so whole copies are staged.
+            while group := self._group or dist.group.WORLD:
+                for key, entries in self.open.copy().items():
+                    is_new = key not in self._sent
+                    self._sent.add(key)  # To count twice would speak for another rank.
+                    if store_of(group).add(key, int(is_new)) == entries[0].replicas:
+                        self.accepted.update(entries)
+                        del self.open[key]
+                if not self.open or time.monotonic() > deadline:
+                    return
+                time.sleep(_LOOK_SECONDS)
+
+
 class DdpReplicas:
     """One Checkpointer's. `launch` is a name that its ranks share with no others."""
 
     def __init__(self, group: dist.ProcessGroup | None, launch: str, may_differ: Container[str], stall_limit: float):
-        self._group, self._launch, self._may_differ = group, launch, may_differ
+        self._group, self._may_differ, self._offers = group, may_differ, _Offers(group, launch)
         self._patience = min(PATIENCE_SECONDS, stall_limit / 4)
-        self._offered, self._accepted = set[_Entry](), set[_Entry]()
-        self._open: dict[str, tuple[int, list[_Entry]]] = {}
-        """By their keys in the store, the offers that some ranks have yet to make, and how many ranks must."""
+        self._offered = set[_Entry]()
         self._entries: dict[str, tuple[_Entry, object]] = {}
         """The last offered entry of each name, with its origin."""
         self._optimizers: WeakSet[Optimizer] = WeakSet()
@@ -76,12 +111,12 @@ class DdpReplicas:
         """Change the boxes of a state that is about to be saved or prepared, and add any stand-ins."""
         if not (count_wrappers() or self._entries):
             return
-        self._count_offers()
         if self._last[0] != self._evidence(tree, state):
             found = self._find(tree.ordinary, optimizers := _optimizers_in(tree.objects))
             self._optimizers.update(each for _, each in optimizers)
             self._offer(found, state.sources.boxes)
-            self._last = self._evidence(tree, state), _declared(state.sources.boxes, found, self._accepted)
+            self._last = self._evidence(tree, state), _declared(state.sources.boxes, found, self._offers.accepted)
+        self._offers.ask(0)
         state.sources.boxes = self._last[1].copy()
         if not self._entries.keys() <= tree.ordinary.keys():
             self._stand_in(tree, state)
@@ -109,7 +144,7 @@ class DdpReplicas:
 
     def _evidence(self, tree: TreeToSave, state: LocatedState) -> object:
         pointers = [tensor.data_ptr() for name in self._entries if (tensor := tree.ordinary.get(name)) is not None]
-        return state.sources.boxes, pointers, count_wrappers(), len(self._accepted)
+        return state.sources.boxes, pointers, count_wrappers(), len(self._offers.accepted)
 
     def _known(self, optimizers: Optimizers) -> list[_Replica]:
         """Return the parameters, and their moments in these optimizers."""
@@ -140,28 +175,10 @@ class DdpReplicas:
                 if entry not in self._offered:
                     self._offered.add(entry)
                     offers[replica.group, replica.optimizer].append(entry)
-        deadline = time.monotonic() + self._patience * (not self._open)  # Such a state has been in vain before.
+        is_hopeful = bool(offers) and not self._offers.open  # To wait has not been in vain so far.
         for (group, _), entries in offers.items():
-            terms = dist.get_process_group_ranks(group), sorted(each[:3] for each in entries)
-            key = f"shardline/{self._launch}/replicas/{hashlib.sha256(repr(terms).encode()).hexdigest()}"
-            self._open[key] = group.size(), entries
-            self._add(key, 1)
-        self._count_offers()
-        while offers and self._open and time.monotonic() < deadline:
-            time.sleep(_LOOK_SECONDS)
-            self._count_offers()
-
-    def _count_offers(self) -> None:
-        for key, (ranks, entries) in list(self._open.items()):
-            if self._add(key, 0) == ranks:
-                self._accepted.update(entries)
-                self._open.pop(key, None)
-
-    def _add(self, key: str, count: int) -> int:
-        with contextlib.suppress(RuntimeError, ValueError):  # The store has gone, so whole copies are staged.
-            if group := self._group or dist.group.WORLD:
-                return store_of(group).add(key, count)
-        return 0
+            self._offers.make(group, entries)
+        self._offers.ask(self._patience * is_hopeful)
 
     def _stand_in(self, tree: TreeToSave, state: LocatedState) -> None:
         taken = {box.name for box in (*state.sources.boxes, *state.scalars.boxes)} | state.keys() | tree.tensors.keys()

@@ -1,6 +1,8 @@
 """Under DistributedDataParallel a rank stages only its part of the model, whatever the other ranks' states have."""
 
 import secrets
+import threading
+from types import SimpleNamespace
 
 import torch
 import torch.distributed as dist
@@ -94,6 +96,19 @@ def test_some_ranks_may_leave_the_model_out_from_the_start_or_later(healthy):
         for none, others in on_ranks(healthy, RANKS, leave_entries_out, secrets.token_hex(8), at_first):
             assert [name for name in none if name != "step"] == []
             assert [name for name in others if name != "step"] == ["model.0.weight", "model.1.weight"]
+
+
+def commit_beside_a_silent_store(store, run):
+    train(state := new_state())
+    replicas.store_of = lambda _: SimpleNamespace(add=lambda *_: threading.Event().wait())
+    with Checkpointer(store, run) as ckpt:
+        ckpt.commit(1, state)
+        assert_restores(ckpt, state)
+        return staged_weights(ckpt)
+
+
+def test_whole_copies_are_staged_if_the_process_group_s_store_is_silent(healthy):
+    assert on_ranks(healthy, RANKS, commit_beside_a_silent_store, secrets.token_hex(8)) == [9] * RANKS
 
 
 def zero(parameters):
