@@ -64,6 +64,8 @@ Each page records one design decision: the problem, the options that were tried 
 - [The tiling check and the order of the manifest](tiling-and-manifest.md)
 - [The last sound step](the-last-sound-step.md)
 - [Comparing copies](comparing-copies.md)
+- [Comparing replicas in one pass](comparing-in-one-pass.md)
+- [Declaring DDP's replicas](declaring-ddp-s-replicas.md)
 - [Comparing a snapshot's copies](comparing-snapshots.md)
 - [Tries are ordered, and not inferred](ordering-tries.md)
 - [Hosts tell a new leader their past](hosts-tell-their-past.md)

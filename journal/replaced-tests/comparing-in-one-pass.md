@@ -1,0 +1,13 @@
+# Tests of samples and balances
+
+[The comparison in one pass](../comparing-in-one-pass.md) has neither.
+
+| Test | Before | Now |
+|---|---|---|
+| `tests/unit/test_blends.py` | It switched the workers' hashes off, to show that the balances alone stored some one rank's copy. | Any difference on any rank must fail the save, in every row of the box. So must a part that is damaged in the arena. |
+| The helper of `tests/integration/save/test_copies.py` | It compared the workers' fingerprints. | It adds the agent's hash of the staged part first. The cases are the same. |
+| `assert_fails_for` there | Every reason had to suggest `may_differ`. | One with a majority must name the outvoted rank in its place. |
+| `test_tallies_that_do_not_cancel_cost_no_step_whose_copies_agree` | A hash that was not taken was 0. | It is `NOT_TAKEN`, since zeros hash to 0. |
+| `test_malformed_series_are_refused` | Replica 2 of 2 was no replica. | It is a stand-in, and is refused for being alone. Replica 4 of 2 is a new case. |
+
+No workload or seed of a fault test has changed.
