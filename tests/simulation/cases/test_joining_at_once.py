@@ -8,6 +8,7 @@ from shardline.agent.launch import HostLaunch
 from simulation.cluster import Shape
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
+from simulation.serverless.story import tell
 from simulation.stories import MODEL
 
 
@@ -37,3 +38,17 @@ def test_a_host_reports_its_last_worker_at_once(is_large, monkeypatch):
             assert not is_large or len(told[launch]) <= 2
 
     play(script, Shape(domains=3, hosts=3, **{"group_ranks": 4} if is_large else {}))
+
+
+def test_no_host_sits_out_its_head_start_once_another_leads(monkeypatch):
+    monkeypatch.setattr("shardline.hosting.follower._FIRST_RANKS", 1)
+    monkeypatch.setattr("shardline.hosting.follower._HEAD_START_SECONDS", 20)
+
+    async def script(story):
+        await story.commit(ranks=2, seconds=60)
+        for host in story.cluster.training_hosts:
+            story.cluster.kill(f"agent@{host}")
+        began, job = story.cluster.loop.now, await story.commit(ranks=2, seconds=60)
+        assert job.launch.admitted - began < 10
+
+    tell(script)
