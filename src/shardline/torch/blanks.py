@@ -12,13 +12,12 @@ from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
-import torch.distributed.tensor
 from torch.distributed.device_mesh import DeviceMesh, init_device_mesh
-from torch.distributed.tensor import DTensor, Placement, Replicate, Shard
 
 from shardline import InvalidInputError
 from shardline.adapter import PLACED, Contents, Note, Tensor
-from shardline.torch.insides import StridedShard, accelerator_type
+from shardline.torch import kinds
+from shardline.torch.insides import accelerator_type, strided_shard
 from shardline.torch.low_bit import is_low_bit
 from shardline.torch.protocols import says_where_it_lies
 from shardline.torch.tensors import PLAIN_TYPES, dtype_named, parts_of
@@ -48,7 +47,7 @@ def note_of(tensor: torch.Tensor) -> Note:
     if is_low_bit(tensor):
         return (LOW_BIT,)
     if (
-        type(tensor) not in (*PLAIN_TYPES, DTensor)
+        type(tensor) not in (*PLAIN_TYPES, kinds.DTensor)
         or type(parts_of(tensor)[-1]) not in PLAIN_TYPES
         or says_where_it_lies(tensor)
     ):
@@ -90,11 +89,11 @@ class Blanks:
             if saved.shape == (was.shape if was else parameter.shape) and (not note or note.home == its_note.home):
                 order = note.order if note and note.order != its_note.order else order_of(parts_of(parameter)[-1])
                 return _as_noted(_like(parameter, dtype, order), note)
-            if note and saved.shape and not (note.mesh or its_note.mesh) and isinstance(parameter, DTensor):
+            if note and saved.shape and not (note.mesh or its_note.mesh) and isinstance(parameter, kinds.DTensor):
                 return _as_noted(_on_mesh(saved, note, parameter.device_mesh), note)  # The job had no DTensors.
         note = note or TensorNote()
         twin = self._twin_of(saved, note) if saved.shape else None
-        if twin is not None and (note.mesh or not isinstance(twin, DTensor) or self._names_a_parameter(saved)):
+        if twin is not None and (note.mesh or not isinstance(twin, kinds.DTensor) or self._names_a_parameter(saved)):
             return _as_noted(_like(twin, dtype, note.order), note)
         if note.mesh and (mesh := self._mesh_for(saved.name, note)):
             return _as_noted(_on_mesh(saved, note, mesh), note)
@@ -163,7 +162,7 @@ class Blanks:
     def _keys_by_shape(self) -> defaultdict[tuple[int, ...], set[str]]:
         keys = defaultdict[tuple[int, ...], set[str]](set)
         for name, tensor in self._held.items():
-            if isinstance(tensor, DTensor):
+            if isinstance(tensor, kinds.DTensor):
                 keys[tuple(tensor.shape)].add(name.rpartition(".")[2])
         return keys
 
@@ -175,7 +174,7 @@ class Blanks:
             return None
         shape, names, has_all_ranks = note.mesh
         for tensor in self._held.values():
-            if isinstance(tensor, DTensor) and (tensor.device_mesh.shape, tensor.device_mesh.mesh_dim_names) == (
+            if isinstance(tensor, kinds.DTensor) and (tensor.device_mesh.shape, tensor.device_mesh.mesh_dim_names) == (
                 shape,
                 names,
             ):
@@ -194,7 +193,7 @@ class Blanks:
 def _note_of(tensor: torch.Tensor) -> TensorNote:
     local, is_parameter = parts_of(tensor)[-1], isinstance(tensor, torch.nn.Parameter)
     note = TensorNote(TENSOR, is_parameter, tensor.requires_grad, order_of(local), local.device.type)
-    if not isinstance(tensor, DTensor):
+    if not isinstance(tensor, kinds.DTensor):
         return note
     mesh = tensor.device_mesh
     return note._replace(
@@ -208,13 +207,15 @@ def _note_of(tensor: torch.Tensor) -> TensorNote:
 
 def _on_mesh(saved: Tensor, note: TensorNote, mesh: DeviceMesh) -> torch.Tensor:
     """On a mesh with other dimensions, each rank gets the whole. A DTensor computes alike with any placements."""
-    placements: list[Placement] = [Replicate()] * mesh.ndim
+    from torch.distributed import tensor as distributed  # The program may not have imported it.
+
+    placements: list[Any] = [distributed.Replicate()] * mesh.ndim
     if note.mesh and (len(note.mesh[0]), note.mesh[1]) == (mesh.ndim, mesh.mesh_dim_names):
         for number, (dim, factor) in ((number, each) for number, each in enumerate(note.placements) if each):
             is_strided = factor > 1 and note.mesh[0] == mesh.shape
-            placements[number] = StridedShard(dim, split_factor=factor) if is_strided else Shard(dim)
+            placements[number] = strided_shard(dim, factor) if is_strided else distributed.Shard(dim)
     dtype = dtype_named(saved.dtype, saved.name)
-    made = torch.distributed.tensor.zeros(saved.shape, dtype=dtype, device_mesh=mesh, placements=placements)
+    made = distributed.zeros(saved.shape, dtype=dtype, device_mesh=mesh, placements=placements)
     return _with_local(made, zeros(made._local_tensor.shape, dtype, note.order, device_named(note.device)))
 
 
@@ -222,13 +223,13 @@ def _like(twin: torch.Tensor, dtype: torch.dtype, order: Order) -> torch.Tensor:
     if order == order_of(local := parts_of(twin)[-1]):
         return torch.zeros_like(twin, dtype=dtype)
     made = zeros(local.shape, dtype, order, local.device)
-    return _with_local(twin, made) if isinstance(twin, DTensor) else made
+    return _with_local(twin, made) if isinstance(twin, kinds.DTensor) else made
 
 
-def _with_local(like: DTensor, local: torch.Tensor) -> DTensor:
+def _with_local(like: kinds.DTensor, local: torch.Tensor) -> kinds.DTensor:
     strides = zeros(like.shape, local.dtype, order_of(local), "meta").stride()
     meta = like._spec.tensor_meta and like._spec.tensor_meta._replace(stride=strides, dtype=local.dtype)
-    return DTensor(local, like._spec.shallow_copy_with_tensor_meta(meta), requires_grad=False)
+    return kinds.DTensor(local, like._spec.shallow_copy_with_tensor_meta(meta), requires_grad=False)
 
 
 def _as_noted(tensor: torch.Tensor, note: TensorNote | None) -> torch.Tensor:

@@ -8,11 +8,11 @@ from functools import partial
 from typing import Any
 
 import torch
-from torch.distributed.tensor import DTensor
 from torch.nn import Module
 
 from shardline import NotFoundError
 from shardline.adapter import Saved, beginnings, is_outline
+from shardline.torch import kinds
 from shardline.torch.modules import ModuleTarget
 from shardline.torch.tensors import PLAIN_TYPES, Sharder
 
@@ -63,7 +63,7 @@ class Conversion:
         if prefix + attribute not in state:
             raise NotFoundError(f"{name!r} was not saved, and its module has not made it from {min(self.spare)!r}.")
         whole = state[prefix + attribute]
-        if isinstance(held, DTensor) and type(whole) in PLAIN_TYPES and whole.shape == held.shape:
+        if isinstance(held, kinds.DTensor) and type(whole) in PLAIN_TYPES and whole.shape == held.shape:
             state[prefix + attribute] = sharded = torch.empty_like(held, requires_grad=False)
             for shard in sharder.views(name, sharded):
                 sides = zip(shard.offset, shard.data.shape, strict=True)

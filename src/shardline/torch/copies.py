@@ -12,7 +12,7 @@ import torch
 
 from shardline import InvalidInputError, Keyed, PerRank, Shard
 from shardline.adapter import by_full_name, shards_in
-from shardline.torch.insides import ShardedTensor
+from shardline.torch import kinds
 from shardline.torch.tensors import PLAIN_TYPES
 from shardline.torch.tree import is_stateful
 
@@ -65,7 +65,7 @@ class Copies:
         return copy.deepcopy(entry, self._memo)
 
     def _of_tensor(self, name: str, tensor: Any) -> Any:
-        if isinstance(tensor, ShardedTensor):
+        if isinstance(tensor, kinds.ShardedTensor):
             return copy.deepcopy(tensor)
         if type(tensor) in PLAIN_TYPES:
             return copy.deepcopy(tensor if tensor.is_leaf else tensor.detach().requires_grad_(), self._memo)

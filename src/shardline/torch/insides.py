@@ -12,17 +12,17 @@ import math
 import os
 import sys
 import zipfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 from multiprocessing.resource_sharer import DupFd
-from operator import attrgetter
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import Any, NoReturn
 
 import torch
 import torch.distributed as dist
 from torch.optim.swa_utils import SWALR
 
 from shardline import VersionError
+from shardline.torch import kinds
 
 log = logging.getLogger("shardline")
 
@@ -56,25 +56,13 @@ def needing(oldest: tuple[int, int], what: str) -> VersionError:
     return VersionError(f"{what} needs torch {oldest[0]}.{oldest[1]} or later, and this is {torch.__version__}.")
 
 
-def _private_class(module: str, name: str) -> Any:
+def private_class(module: str, name: str) -> Any:
     """If it is missing, return a class that has no instances."""
 
     def refuse(*_: object, **__: object) -> NoReturn:
         raise lacking(f"{module}.{name}")
 
     return find(module, name) or type(name, (), {"__init__": refuse})
-
-
-if TYPE_CHECKING:
-    from torch.distributed._shard.sharded_tensor import ShardedTensor as ShardedTensor
-    from torch.distributed.checkpoint._state_dict_stager import StateDictStager as StateDictStager
-    from torch.distributed.tensor.placement_types import _StridedShard
-
-    StridedShard = _StridedShard
-else:
-    ShardedTensor = _private_class("torch.distributed._shard.sharded_tensor", "ShardedTensor")
-    StateDictStager = _private_class("torch.distributed.checkpoint._state_dict_stager", "StateDictStager")
-    StridedShard = _private_class("torch.distributed.tensor.placement_types", "_StridedShard")
 
 
 def accelerator_type() -> str | None:
@@ -107,22 +95,32 @@ def shard_order(spec: Any) -> dict[int, tuple[int, ...]]:
 
     2.10 also fills in the order that it reads from strided placements. To apply both would misplace the rows.
     """
-    is_strided = any(isinstance(each, StridedShard) for each in spec.placements)
+    is_strided = any(isinstance(each, kinds.StridedShard) for each in spec.placements)
     if is_strided and getattr(spec, "use_strided_shard_as_shard_order", True):
         return {}
     return dict(getattr(spec, "shard_order", None) or ())
 
 
-_has_shard_order = hasattr(find("torch.distributed.tensor._dtensor_spec", "DTensorSpec"), "shard_order")
-beyond_placements: Callable[[Any], object] = attrgetter("shard_order") if _has_shard_order else hash
-"""Tells apart the layouts whose placements are equal. Before 2.10, a strided placement equals a plain one."""
+def strided_shard(dimension: int, split_factor: int) -> Any:
+    return private("torch.distributed.tensor.placement_types", "_StridedShard")(dimension, split_factor=split_factor)
 
-_fsdp_classes = find("torch.distributed.fsdp._fully_shard._fully_shard", "get_cls_to_fsdp_cls")
+
+def beyond_placements(spec: Any) -> object:
+    """Tells apart the layouts whose placements are equal. Before 2.10, a strided placement equals a plain one."""
+    try:
+        return spec.shard_order
+    except AttributeError:
+        return hash(spec)
+
+
+@cache
+def _lister_of_fsdp_classes() -> Any:
+    return find("torch.distributed.fsdp._fully_shard._fully_shard", "get_cls_to_fsdp_cls")
 
 
 def may_have_met_fsdp(mesh: Any) -> bool:
     """FSDP derives one mesh from another, which shows even in another process's tensor. Before 2.10 nothing tells."""
-    return bool(not _fsdp_classes or _fsdp_classes() or mesh._root_mesh is not None)
+    return bool(not (classes := _lister_of_fsdp_classes()) or classes() or mesh._root_mesh is not None)
 
 
 def parts_stated_by_fsdp(spec: Any, dimension: int, axes: Sequence[int], inner: Sequence[int]) -> int:
@@ -131,7 +129,7 @@ def parts_stated_by_fsdp(spec: Any, dimension: int, axes: Sequence[int], inner: 
     2.10 overlooks strided placements here, so its cut over a fused weight looks like a plain one that comes first.
     """
     counts_all = spec.num_shards_map[dimension] == math.prod(map(spec.mesh.size, axes))
-    counted = (axis for axis in inner if counts_all or not isinstance(spec.placements[axis], StridedShard))
+    counted = (axis for axis in inner if counts_all or not isinstance(spec.placements[axis], kinds.StridedShard))
     return math.prod(map(spec.mesh.size, counted))
 
 
@@ -142,8 +140,8 @@ def cuts_strides_at_once() -> bool:
     The two differ only for uneven pieces, which releases before 2.8 refuse.
     """
     with contextlib.suppress(AssertionError):
-        shards, _ = StridedShard(0, split_factor=2)._split_tensor(torch.arange(5, device="cpu"), 2, with_padding=False)
-        return shards[0].tolist() == [0, 1, 4]
+        shards, _ = strided_shard(0, 2)._split_tensor(torch.arange(5, device="cpu"), 2, with_padding=False)
+        return bool(shards[0].tolist() == [0, 1, 4])
     return True
 
 

@@ -11,11 +11,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from torch import Tensor
-from torch.distributed.tensor import DTensor
 
 from shardline import State
 from shardline.adapter import Box, FlatState, LocatedState, Recorder, Scalars, Sources, pack_plain
-from shardline.torch import tensors
+from shardline.torch import kinds, tensors
 from shardline.torch.devices import Downloads
 from shardline.torch.insides import beyond_placements
 from shardline.torch.orders import Orders
@@ -107,10 +106,10 @@ class Locator:
         This loop takes most of a call's time. It reads all that a save needs of a tensor in one visit, since thousands
         of tensors do not stay in the processor's cache from one pass to the next.
         """
-        pointers, changed = list[int](), dict[int, Any]()
+        pointers, changed, dtensor = list[int](), dict[int, Any](), kinds.DTensor
         for tensor, last, view in zip(columns.tensors, known.signatures, known.views, strict=True):
             local, mesh, placements, order, meta = tensor, None, None, None, None
-            if type(tensor) is DTensor:
+            if type(tensor) is dtensor:
                 local, spec = tensor._local_tensor, tensor._spec
                 mesh, placements, order, meta = spec.mesh, spec.placements, beyond_placements(spec), spec.tensor_meta
             try:

@@ -7,9 +7,9 @@ what the codes mean. A rank that holds a range of the moment's rows holds the sa
 from typing import Any, NamedTuple
 
 import torch
-from torch.distributed.tensor import DTensor
 
 from shardline import InvalidInputError
+from shardline.torch import kinds
 from shardline.torch.placements import Placing
 
 
@@ -50,14 +50,14 @@ def blank_low_bit(name: str, optimizer: Any, parameter: torch.Tensor, key: str) 
     if not local.numel() or local.numel() % optimizer.block_size:
         raise _blocks_are_cut(name)
     moment: torch.Tensor = optimizer._subclass_zeros(local, key == "exp_avg", optimizer.block_size)
-    if isinstance(parameter, DTensor):
+    if isinstance(parameter, kinds.DTensor):
         mesh, placements = parameter.device_mesh, parameter.placements
-        moment = DTensor.from_local(moment, mesh, placements, shape=parameter.shape, stride=parameter.stride())
+        moment = kinds.DTensor.from_local(moment, mesh, placements, shape=parameter.shape, stride=parameter.stride())
     return moment.to(parameter.device)
 
 
 def _local(tensor: torch.Tensor) -> Any:
-    return tensor._local_tensor if type(tensor) is DTensor else tensor
+    return tensor._local_tensor if type(tensor) is kinds.DTensor else tensor
 
 
 def _blocks_are_cut(name: str) -> InvalidInputError:

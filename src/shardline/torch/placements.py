@@ -12,10 +12,8 @@ from collections.abc import Iterator, Sequence
 from itertools import accumulate, product
 from typing import TYPE_CHECKING, NamedTuple
 
-from torch.distributed.tensor import Replicate, Shard
-
+from shardline.torch import kinds
 from shardline.torch.insides import (
-    StridedShard,
     cuts_strides_at_once,
     may_have_met_fsdp,
     parameters_of_fsdp,
@@ -54,9 +52,9 @@ def place(spec: DTensorSpec, coordinate: Sequence[int], held: Sequence[int]) -> 
     """Place a tensor whose local part has the shape `held`. Raise ValueError unless that gives exactly one answer."""
     replica, replicas = 0, 1
     for placement, count, position in zip(spec.placements, spec.mesh.shape, coordinate, strict=True):
-        if type(placement) is Replicate:
+        if type(placement) is kinds.Replicate:
             replica, replicas = replica * count + position, replicas * count
-        elif type(placement) not in (Shard, StridedShard):  # A subclass may cut in a way of its own.
+        elif type(placement) not in (kinds.Shard, kinds.StridedShard):  # A subclass may cut in a way of its own.
             kind = type(placement).__name__
             raise ValueError(f"its placement is {kind}. Redistribute it to Shard or Replicate first")
     choices = [_choices(spec, dimension, coordinate, held) for dimension in range(spec.ndim)]
@@ -109,7 +107,7 @@ def _cuts_of(spec: DTensorSpec, dimension: int) -> Cuts:
     cuts = {
         axis: _Cut(axis, spec.mesh.size(axis), int(getattr(placement, "split_factor", 1)))
         for axis, placement in enumerate(spec.placements)
-        if isinstance(placement, Shard | StridedShard) and placement.dim % spec.ndim == dimension
+        if isinstance(placement, kinds.Shard | kinds.StridedShard) and placement.dim % spec.ndim == dimension
     }
     return tuple(cuts[axis] for axis in shard_order(spec).get(dimension, cuts))
 

@@ -9,10 +9,9 @@ from itertools import chain
 from typing import Any
 
 import torch
-from torch.distributed.checkpoint.metadata import MetadataIndex
-from torch.distributed.tensor import DTensor
 
 from shardline import InvalidInputError, Shard
+from shardline.torch import kinds
 
 _CHUNKS, _ITEMS, _PART = "__create_chunk_list__", "__create_write_items__", "__get_tensor_shard__"
 _FIELDS = "global_shape", "global_offsets", "local_offsets", "local_sizes"
@@ -22,7 +21,7 @@ MARKS = frozenset({_CHUNKS, _ITEMS, "local_sizes"})
 
 
 def says_where_it_lies(tensor: torch.Tensor) -> bool:
-    local = tensor._local_tensor if type(tensor) is DTensor else tensor
+    local = tensor._local_tensor if type(tensor) is kinds.DTensor else tensor
     if type(local) in (torch.Tensor, torch.nn.Parameter) and MARKS.isdisjoint(chain(vars(tensor), vars(local))):
         return False
     return _has_own(tensor, _CHUNKS) or _has_own(tensor, _ITEMS) or all(hasattr(tensor, each) for each in _FIELDS)
@@ -57,13 +56,15 @@ def refuse_placeholder(name: str, tensor: torch.Tensor) -> None:
 
 def _has_own(tensor: torch.Tensor, method: str) -> bool:
     """A DTensor's own methods only repeat its placements, unless its local part has the same."""
-    if not isinstance(tensor, DTensor):
+    if not isinstance(tensor, kinds.DTensor):
         return hasattr(tensor, method)
-    is_replaced = getattr(getattr(tensor, method), "__func__", None) is not getattr(DTensor, method)
+    is_replaced = getattr(getattr(tensor, method), "__func__", None) is not getattr(kinds.DTensor, method)
     return is_replaced or hasattr(tensor._local_tensor, method)
 
 
 def _of_chunks(name: str, tensor: Any) -> list[Shard]:
+    from torch.distributed.checkpoint.metadata import MetadataIndex  # Whoever follows its protocol has imported it.
+
     items = [each.tensor_data for each in getattr(tensor, _ITEMS)(name, tensor)] if _has_own(tensor, _ITEMS) else []
     chunks = getattr(tensor, _CHUNKS)() if _has_own(tensor, _CHUNKS) else [each.chunk for each in items]
     shape, shards = tuple(items[0].size if items else tensor.shape), []

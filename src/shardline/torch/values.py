@@ -8,13 +8,12 @@ from typing import Any
 
 import numpy as np
 import torch
-from torch.distributed.tensor import DTensor
 
 from shardline import InvalidInputError, Keyed, PerRank, Shard, register_type
 from shardline.adapter import Filled, Unreadable, pack_value
+from shardline.torch import kinds
 from shardline.torch.blanks import Order, device_named, order_of, zeros
 from shardline.torch.devices import Downloads
-from shardline.torch.insides import ShardedTensor
 from shardline.torch.tensors import bytes_of, data_of, dtype_named, is_on_host, name_of, require_dense
 
 TAG = "\0shardline.torch"
@@ -39,7 +38,7 @@ def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False, download
     match value:
         case torch.Size() | torch.dtype() | torch.device() if is_for_any_reader:
             return value
-        case DTensor() | ShardedTensor():
+        case kinds.DTensor() | kinds.ShardedTensor():
             raise InvalidInputError(f"{name!r} holds a sharded tensor in a {_WHOLES}. Use a list or a dict.")
         case Shard() | PerRank() | Keyed():
             kind = type(value).__name__

@@ -41,3 +41,25 @@ with pytest.raises(VersionError, match="private name"):
 def test_a_model_is_saved_and_restored_without_them(healthy):
     run = secrets.token_hex(8)
     subprocess.run([sys.executable, "-c", PROGRAM, healthy.store, run], check=True, timeout=4 * PATIENCE)
+
+
+LATE = """
+import sys, torch, torch.distributed as dist
+from shardline.torch import Checkpointer
+
+with Checkpointer(*sys.argv[1:]) as ckpt:
+    ckpt.commit(1, {"model": torch.nn.Linear(4, 4)})
+    assert ckpt.restore({"model": torch.nn.Linear(4, 4)}) == 1
+    assert "torch.distributed.tensor" not in sys.modules
+    from torch.distributed.tensor import Shard, distribute_tensor
+
+    dist.init_process_group("gloo", store=dist.HashStore(), rank=0, world_size=1)
+    ckpt.commit(2, {"w": distribute_tensor(torch.arange(6.0), dist.init_device_mesh("cpu", (1,)), [Shard(0)])})
+    assert ckpt.restore(state := {"w": torch.zeros(6)}) == 2 and state["w"].tolist() == list(range(6))
+    dist.destroy_process_group()
+"""
+
+
+def test_dtensor_is_imported_only_by_the_program_and_that_may_come_late(healthy, monkeypatch):
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    subprocess.run([sys.executable, "-c", LATE, healthy.store, secrets.token_hex(8)], check=True, timeout=4 * PATIENCE)

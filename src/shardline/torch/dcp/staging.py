@@ -7,16 +7,21 @@ as for torchao's float8 weights, nobody ever writes its memory. So the stager ge
 import contextlib
 import copy
 from functools import cached_property
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import torch
-from torch.distributed.tensor import DTensor
 
 from shardline import InvalidInputError
 from shardline.adapter import ReusedMemory
-from shardline.torch.insides import ShardedTensor, StateDictStager, default_stager, needing, private
+from shardline.torch import kinds
+from shardline.torch.insides import default_stager, needing, private, private_class
 from shardline.torch.protocols import says_where_it_lies
 from shardline.torch.tensors import PLAIN_TYPES, bytes_of, data_of
+
+if TYPE_CHECKING:
+    from torch.distributed.checkpoint._state_dict_stager import StateDictStager
+else:
+    StateDictStager = private_class("torch.distributed.checkpoint._state_dict_stager", "StateDictStager")
 
 
 def staged(state: dict[str, Any]) -> Any:
@@ -39,7 +44,7 @@ class _Copier(StateDictStager):
     def deepcopy_with_tensor_offload(self, x: Any, *arguments: Any, **options: Any) -> Any:
         copy_of: Any = super().deepcopy_with_tensor_offload
         is_subclass = isinstance(x, torch.Tensor) and type(x) not in PLAIN_TYPES
-        is_wrapper = is_subclass and not isinstance(x, DTensor | ShardedTensor) and not x.data_ptr()
+        is_wrapper = is_subclass and not isinstance(x, kinds.DTensor | kinds.ShardedTensor) and not x.data_ptr()
         if is_wrapper and not says_where_it_lies(x):
             return copy_of(_items_of(x), *arguments, **options)
         made = copy_of(x, *arguments, **options)
@@ -72,10 +77,10 @@ def _items_of(tensor: torch.Tensor) -> torch.Tensor:
 
 def _on_host(tensor: Any) -> Any:
     """For the releases that have no stager worth using. That of 2.6 does not even copy what is on the host."""
-    if says_where_it_lies(tensor) and not isinstance(tensor, ShardedTensor):
+    if says_where_it_lies(tensor) and not isinstance(tensor, kinds.ShardedTensor):
         raise needing((2, 9), "`async_save` of a tensor that lists its own shards")
-    if isinstance(tensor, DTensor):
-        return DTensor(_on_host(tensor._local_tensor), tensor._spec, requires_grad=False)
-    if isinstance(tensor, ShardedTensor):
+    if isinstance(tensor, kinds.DTensor):
+        return kinds.DTensor(_on_host(tensor._local_tensor), tensor._spec, requires_grad=False)
+    if isinstance(tensor, kinds.ShardedTensor):
         return copy.deepcopy(tensor) if (moved := tensor.cpu()) is tensor else moved
     return (tensor.detach() if type(tensor) in PLAIN_TYPES else _items_of(tensor)).to("cpu", copy=True)

@@ -11,11 +11,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from types import FrameType
 
-from torch.distributed.checkpoint import state_dict_saver
-
 from shardline import NotSavedError
 
 _POLL_SECONDS = 0.01
+_SAVE_OF_DCP = "torch.distributed.checkpoint.state_dict_saver", "_save_state_dict"
 
 
 class Turns:
@@ -66,6 +65,6 @@ class Gate:
 def _call_of_dcp(innermost: FrameType | None) -> int | None:
     """Return only the frame's id, since the frame would keep the state alive."""
     for frame, _ in traceback.walk_stack(innermost) if innermost else ():
-        if frame.f_globals is vars(state_dict_saver) and frame.f_code.co_name == "_save_state_dict":
+        if (frame.f_globals.get("__name__"), frame.f_code.co_name) == _SAVE_OF_DCP:
             return id(frame)
     return None
