@@ -1,6 +1,7 @@
 """TCP as its users see it: each connection delivers in order, late, or not at all. Frames and TLS are left out."""
 
 import asyncio
+import ctypes
 import errno
 import hashlib
 from collections import defaultdict, deque
@@ -11,6 +12,7 @@ import msgspec
 
 from shardline.errors import AuthenticationError
 from shardline.format.parsing import parse
+from shardline.format.segments import Scattered
 from shardline.limits import MESSAGE_BYTES_MAX, TRANSFER_SECONDS
 from shardline.native.library import OnArrival
 from shardline.protocol.messages import Identity, Message, Payload
@@ -112,6 +114,13 @@ class Network:
             pipe.close()
 
 
+def fill(into: Scattered | memoryview, data: bytes | memoryview) -> None:
+    into, data, start = into if isinstance(into, Scattered) else Scattered.of(into), bytes(data), 0
+    assert into.size == len(data)
+    for pointer, size in into.spans.tolist():
+        ctypes.memmove(pointer, data[start : (start := start + size)], size)
+
+
 class Pipe(Connection):
     """One end of a connection."""
 
@@ -206,10 +215,10 @@ class Pipe(Connection):
             del self._network.pipes[self]
             self.post(None)
 
-    async def _read_payload(self, into: memoryview, on_arrival: OnArrival | None) -> None:
-        into[:] = memoryview(self._payload)[len(self._payload) - self.unread :][: len(into)]
+    async def _read_payload(self, into: Scattered, on_arrival: OnArrival | None) -> None:
+        fill(into, self._payload)
         if on_arrival:
-            on_arrival(len(into))
+            on_arrival(len(self._payload))
 
     async def next_frame(self) -> tuple[bytes, bytes]:
         if not self._inbox:

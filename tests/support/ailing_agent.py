@@ -37,7 +37,7 @@ class Tampering:
 async def trickle(connection: Connection, pump: Outflow) -> None:
     """It seals the payload as usual, and then sends the records itself."""
     stream = connection._stream
-    stream.send(b"".join(pump._parts), has_more=True)
+    stream.send(b"".join(pump._payload.owner), has_more=True)
     data, stream._link.filled = ctypes.string_at(stream._link.buffers[2], stream._link.filled), 0
     for start in range(0, len(data), 1024):
         await asyncio.get_running_loop().sock_sendall(stream.socket, data[start : start + 1024])

@@ -80,5 +80,5 @@ def test_a_limit_keeps_the_reads_of_one_restore_to_a_few_buffers() -> None:
         assert await buffers_used_by(save) == 8
 
     used, reader = set(), SegmentReader(SimpleNamespace(call=call))
-    placement = Placement(Segment(1, 100, 2, 1), [(0, "a"), (1, "b")])
+    placement = Placement(Segment(1, 100, 2, 1), [(1, "a"), (2, "b")])
     asyncio.run(main())

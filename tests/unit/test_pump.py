@@ -11,7 +11,7 @@ from itertools import pairwise
 import msgspec
 import pytest
 
-from shardline.format.segments import ArrivingBlocks, Segment, checksum_blocks, spans_of
+from shardline.format.segments import ArrivingBlocks, Scattered, Segment, checksum_blocks, spans_of
 from shardline.limits import BULK_BYTES
 from shardline.protocol.messages import Done, Failure
 from shardline.rpc import pump
@@ -83,6 +83,16 @@ def test_a_bit_that_is_changed_in_any_slice_is_noticed(place):
             await tasks.cancel_all([writing])
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("is_clear", [False, True])
+@pytest.mark.parametrize("cuts", [5, 5000])
+def test_a_payload_arrives_in_any_parts(cuts, is_clear):
+    draw = random.Random(cuts)
+    data, edges = draw.randbytes(LARGE), sorted([0, 3, 3, LARGE, *(draw.randint(0, LARGE) for _ in range(cuts))])
+    parts = [bytearray(stop - start) for start, stop in pairwise(edges)]
+    asyncio.run(carry([memoryview(data)], Scattered.of(*parts), is_clear=is_clear))
+    assert b"".join(parts) == data
 
 
 def test_a_record_that_crawls_is_no_silence():

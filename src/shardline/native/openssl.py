@@ -17,7 +17,8 @@ from shardline.native.library import kernels
 _ffi: Any = _openssl.ffi
 _lib: Any = _openssl.lib
 _FOR_THE_PUMP = (
-    *("SSL_do_handshake", "SSL_get_error", "SSL_pending", "SSL_read", "SSL_set_bio", "SSL_write"),
+    *("SSL_clear_mode", "SSL_do_handshake", "SSL_get_error", "SSL_pending"),
+    *("SSL_read", "SSL_set_bio", "SSL_set_mode", "SSL_write"),
     *("BIO_get_mem_data", "BIO_new_mem_buf", "BIO_read", "BIO_set_mem_eof_return", "ERR_clear_error"),
 )
 _CIPHERS = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384"

@@ -11,7 +11,7 @@
 #include <sys/socket.h>
 #include <time.h>
 
-enum { WANT_READ = 2 }; /* OpenSSL's */
+enum { WANT_READ = 2, RELEASE_BUFFERS = 0x10 }; /* OpenSSL's */
 enum { TLS_FAILED = 1 << 16, CLOSED }; /* All other errors are the system's. */
 enum { RECORD_BYTES = 16 << 10, RECORD_OVERHEAD = 22, SLICE_BYTES = 256 << 10, PARTS_MAX = 64 };
 
@@ -19,11 +19,13 @@ enum { RECORD_BYTES = 16 << 10, RECORD_OVERHEAD = 22, SLICE_BYTES = 256 << 10, P
 enum { BRISK_BYTES = 4 << 20 };
 
 static struct OpenSsl { /* native/openssl.py lists these in the same order. */
+    unsigned long (*SSL_clear_mode)(void *, unsigned long);
     int (*SSL_do_handshake)(void *);
     int (*SSL_get_error)(void *, int);
     int (*SSL_pending)(void *);
     int (*SSL_read)(void *, void *, int);
     void (*SSL_set_bio)(void *, void *, void *);
+    unsigned long (*SSL_set_mode)(void *, unsigned long);
     int (*SSL_write)(void *, const void *, int);
     long (*BIO_get_mem_data)(void *, char **);
     void *(*BIO_new_mem_buf)(const void *, int);
@@ -88,6 +90,10 @@ static int64_t held_by(void *bio) {
     return bio ? openssl.BIO_get_mem_data(bio, &unused) : 0;
 }
 
+static int has_pending(const Link *link) {
+    return link->session && (openssl.SSL_pending(link->session) || held_by(link->arrived));
+}
+
 void end_link(Link *link) { release(&link->in), release(&link->out); }
 
 /* Each call from Python begins and ends with these two. */
@@ -99,7 +105,7 @@ static void begin(Link *link) {
 static int finish(Link *link, int result) {
     if (!held_by(link->arrived)) release(&link->in);
     if (!link->filled) release(&link->out);
-    link->has_pending = link->in.bytes || (link->session && openssl.SSL_pending(link->session));
+    link->has_pending = has_pending(link);
     return result;
 }
 
@@ -142,13 +148,19 @@ static void use_up(Flow *flow, int64_t size) {
     }
 }
 
+/* The next bytes of a payload, as far as one system call should go. */
+static struct msghdr next_parts(const Flow *flow, int64_t most, struct iovec parts[PARTS_MAX]) {
+    int64_t count = 0;
+    for (most = smaller(flow->left, most); most && count < PARTS_MAX; most -= parts[count++].iov_len)
+        parts[count] = (struct iovec){flow->unmoved[count].iov_base, smaller(flow->unmoved[count].iov_len, most)};
+    return (struct msghdr){.msg_iov = parts, .msg_iovlen = count};
+}
+
 static int send_clear_slice(Link *link, Flow *flow) {
-    struct iovec parts[PARTS_MAX] = {0};
-    int64_t most = smaller(flow->left, 2 * SLICE_BYTES), size = 0, count = 0;
-    for (; size < most && count < PARTS_MAX; size += parts[count++].iov_len)
-        parts[count] = (struct iovec){flow->unmoved[count].iov_base, smaller(flow->unmoved[count].iov_len, most - size)};
-    const struct msghdr message = {.msg_iov = parts, .msg_iovlen = count};
-    if ((size = sendmsg(link->socket, &message, MSG_NOSIGNAL | (size < flow->left ? MSG_MORE : 0))) < 0) return errno;
+    struct iovec parts[PARTS_MAX];
+    const struct msghdr message = next_parts(flow, 2 * SLICE_BYTES, parts);
+    int64_t size = sendmsg(link->socket, &message, MSG_NOSIGNAL | (flow->left > 2 * SLICE_BYTES ? MSG_MORE : 0));
+    if (size < 0) return errno;
     link->moved += size;
     use_up(flow, size);
     return 0;
@@ -174,12 +186,16 @@ int send_bytes(Link *link, const char *bytes, int size, int has_more) {
 
 /* Receiving. These return a count of bytes, or an error's negative. */
 
-static int receive_clear(Link *link, char *into, int most) {
-    if (held_by(link->arrived)) return openssl.BIO_read(link->arrived, into, most);
-    int size = recv(link->socket, into, most, 0);
+static int read_socket(Link *link, struct msghdr message) {
+    int size = recvmsg(link->socket, &message, 0);
     if (size <= 0) return size ? -errno : -CLOSED;
     link->moved += size;
     return size;
+}
+
+static int receive_clear(Link *link, char *into, int most) {
+    if (held_by(link->arrived)) return openssl.BIO_read(link->arrived, into, most);
+    return read_socket(link, (struct msghdr){.msg_iov = &(struct iovec){into, most}, .msg_iovlen = 1});
 }
 
 /* Call this once the session has read all that had arrived. */
@@ -196,34 +212,43 @@ static int refill(Link *link, int most) {
 
 /* Reads at most one record, so it never takes a clear payload for one. Reads the socket at most once, so a peer that
  * sends only key updates cannot keep the event loop here. */
-static int open_record(Link *link, char *into, int most) {
-    if (!held_by(link->arrived) && !openssl.SSL_pending(link->session)) {
-        int size = refill(link, sealed_size(most));
+static int open_record(Link *link, char *into, int most, int64_t wanted) {
+    if (!has_pending(link)) {
+        int size = refill(link, sealed_size(wanted));
         if (size < 0) return size;
     }
     int size = openssl.SSL_read(link->session, into, most);
     return size > 0 ? size : openssl.SSL_get_error(link->session, size) == WANT_READ ? 0 : -TLS_FAILED;
 }
 
-/* The next bytes are in their place. */
-void note_arrival(Flow *flow, int64_t size) {
-    use_up(flow, size);
-    if (flow->check) flow->check(flow->context, flow->left);
+/* Takes bytes that were read along with the payload's message. */
+void take_bytes(Flow *flow, const char *bytes, int size) {
+    for (int count; size; bytes += count, size -= count) {
+        memcpy(flow->unmoved->iov_base, bytes, count = smaller(size, flow->unmoved->iov_len));
+        use_up(flow, count);
+    }
 }
 
 static int receive_a_slice(Link *link, Flow *flow) {
-    char *into = flow->unmoved->iov_base;
-    int most = smaller(flow->unmoved->iov_len, SLICE_BYTES), done = 0, size;
+    struct iovec parts[PARTS_MAX];
+    int size;
     do {
-        size = (flow->is_clear || !link->session ? receive_clear : open_record)(link, into + done, most - done);
-    } while (size > 0 && (done += size) < most && held_by(link->arrived));
-    if (done) note_arrival(flow, done);
-    return size < 0 ? -size : size || done ? 0 : EAGAIN;
+        const struct iovec part = {flow->unmoved->iov_base, smaller(flow->unmoved->iov_len, SLICE_BYTES)};
+        if (link->session && !flow->is_clear)
+            size = open_record(link, part.iov_base, part.iov_len, smaller(flow->left, SLICE_BYTES));
+        else if (has_pending(link))
+            size = receive_clear(link, part.iov_base, part.iov_len);
+        else
+            size = read_socket(link, next_parts(flow, SLICE_BYTES, parts));
+        if (size > 0) use_up(flow, size);
+    } while (size > 0 && flow->left && has_pending(link));
+    if (flow->check) flow->check(flow->context, flow->left);
+    return size > 0 ? 0 : size ? -size : EAGAIN;
 }
 
 int receive_bytes(Link *link, char *into, int most) {
     begin(link);
-    int size = (link->session ? open_record : receive_clear)(link, into, most);
+    int size = link->session ? open_record(link, into, most, most) : receive_clear(link, into, most);
     return finish(link, size ? size : -EAGAIN);
 }
 
@@ -238,18 +263,25 @@ int shake_hands(Link *link) {
     return finish(link, openssl.SSL_get_error(link->session, result) != WANT_READ ? TLS_FAILED : error ? error : EAGAIN);
 }
 
-static int take_turn(int (*step)(Link *, Flow *), short event, Link *link, Flow *flow, int patience_ms) {
+static int keep_moving(int (*step)(Link *, Flow *), short event, Link *link, Flow *flow, int patience_ms) {
     int64_t give_up = milliseconds() + patience_ms, brisk = flow->left - BRISK_BYTES;
-    begin(link);
     while (flow->left || (event == POLLOUT && link->filled)) {
         int error = step(link, flow);
         if (flow->left <= brisk) give_up = milliseconds() + patience_ms, brisk = flow->left - BRISK_BYTES;
         if (!error) continue;
-        if (error != EAGAIN) return finish(link, error);
         int64_t wait = give_up - milliseconds();
-        if (wait <= 0 || poll(&(struct pollfd){link->socket, event, 0}, 1, wait) <= 0) return finish(link, EAGAIN);
+        if (error != EAGAIN || wait <= 0 || poll(&(struct pollfd){link->socket, event, 0}, 1, wait) <= 0) return error;
     }
-    return finish(link, 0);
+    return 0;
+}
+
+/* OpenSSL otherwise frees its buffers after each record, which is what keeps an idle connection small. */
+static int take_turn(int (*step)(Link *, Flow *), short event, Link *link, Flow *flow, int patience_ms) {
+    begin(link);
+    if (link->session) openssl.SSL_clear_mode(link->session, RELEASE_BUFFERS);
+    int error = keep_moving(step, event, link, flow, patience_ms);
+    if (link->session) openssl.SSL_set_mode(link->session, RELEASE_BUFFERS);
+    return finish(link, error);
 }
 
 /* These two return 0 once all has moved. */

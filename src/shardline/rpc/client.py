@@ -19,6 +19,7 @@ from shardline.errors import (
     UnavailableError,
     VersionError,
 )
+from shardline.format.segments import Scattered
 from shardline.limits import CONTROL_SECONDS, HEARTBEAT_VALID_SECONDS_MAX, RELAY_SECONDS_MAX, RETRY_SECONDS
 from shardline.native.library import OnArrival
 from shardline.protocol import (
@@ -92,7 +93,7 @@ class Client:
         *,
         payload: memoryview | list[memoryview] = _NOTHING,
         next_payload: Callable[[], Awaitable[memoryview]] | None = None,
-        into: memoryview | None = None,
+        into: memoryview | Scattered | None = None,
         on_arrival: OnArrival | None = None,
         silence_seconds: float = CONTROL_SECONDS,
         on_heard: Callable[[Message], None] = lambda _: None,

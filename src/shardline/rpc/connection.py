@@ -18,6 +18,7 @@ import msgspec
 
 from shardline.errors import InvalidInputError
 from shardline.format.parsing import parse
+from shardline.format.segments import Scattered
 from shardline.limits import BULK_BYTES, KIB, MESSAGE_BYTES_MAX
 from shardline.native.library import OnArrival
 from shardline.native.openssl import Context
@@ -99,7 +100,7 @@ class Connection:
         body, payload_size = msgspec.msgpack.encode(message), sum(map(len, payload))
         await self.write(_HEADER.pack(len(body), payload_size) + body, has_more=payload_size > 0)
         if payload_size:
-            await self._pump_out(Outflow(self._stream, payload, self.has_clear_payloads))
+            await self._pump_out(Outflow(self._stream, Scattered.of(*payload), self.has_clear_payloads))
 
     async def receive(self, decoder: msgspec.msgpack.Decoder[M], most_bytes: int = MESSAGE_BYTES_MAX) -> M:
         size, self.unread = _HEADER.unpack(await self.read(_HEADER.size))
@@ -111,10 +112,14 @@ class Connection:
         except InvalidInputError as error:
             raise ConnectionError(str(error)) from error
 
-    async def receive_payload(self, into: memoryview, on_arrival: OnArrival | None = None) -> None:
+    async def receive_payload(self, into: memoryview | Scattered, on_arrival: OnArrival | None = None) -> None:
         """Take the whole payload. If this raises, `into` may hold bytes that a stranger has chosen."""
-        if len(into) != self.unread:
-            raise ConnectionError(f"a payload has {self.unread} bytes where {len(into)} are due")
+        if isinstance(into, memoryview):
+            if into.readonly:
+                raise TypeError("A payload cannot be received into read-only memory.")
+            into = Scattered.of(into)
+        if into.size != self.unread:
+            raise ConnectionError(f"a payload has {self.unread} bytes where {into.size} are due")
         if self.unread:
             await self._read_payload(into, on_arrival)
             self.unread = 0
@@ -145,7 +150,7 @@ class Connection:
     async def write(self, data: bytes, has_more: bool = False) -> None:
         """Less than `BULK_BYTES` is taken at once, so a call that is cancelled leaves no half of a message."""
         if len(data) >= BULK_BYTES:
-            return await self._pump_out(Outflow(self._stream, [memoryview(data)], is_clear=False))
+            return await self._pump_out(Outflow(self._stream, Scattered.of(data), is_clear=False))
         while True:
             try:
                 return self._stream.send(data, has_more)
@@ -158,7 +163,7 @@ class Connection:
             data = bytearray()
             while len(data) < size:  # the size is only a claim, so memory follows the bytes that really come
                 part = bytearray(min(size - len(data), max(len(data), 4 * RECORD_BYTES)))
-                await self._pump_in(Inflow(self._stream, memoryview(part), is_clear=False, on_arrival=None))
+                await self._pump_in(Inflow(self._stream, Scattered.of(part), is_clear=False, on_arrival=None))
                 data += part
             return data
         while len(self._ahead) < size:
@@ -204,7 +209,7 @@ class Connection:
         self._stop_listening()
         self._stream.socket.close()
 
-    async def _read_payload(self, into: memoryview, on_arrival: OnArrival | None) -> None:
+    async def _read_payload(self, into: Scattered, on_arrival: OnArrival | None) -> None:
         await self._pump_in(Inflow(self._stream, into, self.has_clear_payloads, on_arrival))
 
     async def _pump_in(self, pump: Inflow) -> None:

@@ -8,12 +8,12 @@ A turn is one call of native/pump.c. journal/the-pump.md has what it gains.
 """
 
 import ctypes
-from collections.abc import Sequence
 from ctypes import byref, c_int64, c_void_p
 
 import numpy as np
 
-from shardline.native.library import OnArrival, kernels, pointer_to
+from shardline.format.segments import Scattered
+from shardline.native.library import OnArrival, kernels
 from shardline.rpc.stream import Stream
 from shardline.rpc.window import ReceiveWindow
 
@@ -33,10 +33,10 @@ class _Flow(ctypes.Structure):
 class Pump:
     """It holds all the memory that its flow points to, so none of that can be unmapped under a turn."""
 
-    def __init__(self, stream: Stream, parts: Sequence[memoryview], is_clear: bool) -> None:
-        self._stream, self._parts = stream, parts
-        self._unmoved = np.array([(pointer_to(part), len(part)) for part in parts if part], np.int64)
-        self._flow = _Flow(self._unmoved.ctypes.data, sum(map(len, parts)), is_clear)
+    def __init__(self, stream: Stream, payload: Scattered, is_clear: bool) -> None:
+        self._stream, self._payload = stream, payload
+        self._unmoved = np.ascontiguousarray(payload.spans[payload.spans[:, 1] > 0], np.int64)  # This is a copy.
+        self._flow = _Flow(self._unmoved.ctypes.data, payload.size, is_clear)
 
     @property
     def left(self) -> int:
@@ -50,10 +50,10 @@ class Outflow(Pump):
 
 
 class Inflow(Pump):
-    def __init__(self, stream: Stream, into: memoryview, is_clear: bool, on_arrival: OnArrival | None) -> None:
-        if into.readonly or (on_arrival and on_arrival.size != len(into)):
+    def __init__(self, stream: Stream, into: Scattered, is_clear: bool, on_arrival: OnArrival | None) -> None:
+        if on_arrival and on_arrival.size != into.size:
             raise ValueError("The buffer does not fit the payload.")
-        super().__init__(stream, [into], is_clear)
+        super().__init__(stream, into, is_clear)
         self._window, self._on_arrival = ReceiveWindow(stream.socket), on_arrival
         if on_arrival:
             self._flow.check = ctypes.cast(on_arrival.function, c_void_p)
@@ -62,9 +62,8 @@ class Inflow(Pump):
     def take(self, ahead: bytearray) -> None:
         """Take what the event loop has read from the socket."""
         count = min(len(ahead), self.left)
-        self._parts[0][-self.left :][:count] = ahead[:count]
+        kernels.take_bytes(byref(self._flow), bytes(ahead[:count]), count)
         del ahead[:count]
-        kernels.note_arrival(byref(self._flow), c_int64(count))
 
     def turn(self, patient: bool) -> None:
         left = self.left

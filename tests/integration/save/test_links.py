@@ -15,6 +15,7 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 from harness import PATIENCE
+from simulation.network import fill
 
 from shardline.agent.context import AgentContext
 from shardline.agent.restore.peer_client import PeerClient
@@ -225,7 +226,7 @@ def test_after_a_long_queue_a_reply_is_judged_by_its_fellows(
             await asyncio.sleep(QUEUED_SECONDS)
         on_heard(Done())
         await asyncio.sleep(reply_seconds[int(node)])
-        into[:] = fragments[int(node)]
+        fill(into, fragments[int(node)])
         return Done()
 
     async def read() -> float:
@@ -366,7 +367,7 @@ def test_a_home_holds_an_extent_for_late_readers_while_its_own_restore_lasts(run
 
     async def call(*_: object, into: memoryview, **__: object) -> Done:
         reads.append(time.monotonic())
-        into[:] = fragments[0]
+        fill(into, fragments[0])
         return Done()
 
     async def serve_after(peer_server: PeerServer, seconds: int) -> None:

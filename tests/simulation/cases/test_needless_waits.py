@@ -21,7 +21,7 @@ def test_a_restore_turns_to_the_storage_if_its_only_peer_crawls(rate, monkeypatc
 
     async def trickle(pipe, into, on_arrival):
         if pipe.there.startswith("host") and pipe.here.startswith("host"):
-            await asyncio.sleep(len(into) / rate)
+            await asyncio.sleep(into.size / rate)
         await read_payload(pipe, into, on_arrival)
 
     async def script(cluster, history):

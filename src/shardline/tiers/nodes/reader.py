@@ -1,4 +1,7 @@
-"""Reads blocks from k fragments, asks another whenever one fails or lags, and checks every block."""
+"""Reads blocks from k fragments, asks another whenever one fails or lags, and checks every block.
+
+The data fragments arrive in their places. Only if one of them fails or lags is there anything to decode.
+"""
 
 import asyncio
 import math
@@ -9,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.errors import DataLossError, DiskError, NotFoundError, ShardlineError, UnavailableError
+from shardline.format.in_place import InPlace
 from shardline.format.records import SaveId
 from shardline.format.segments import M_MAX, RECORDS_BYTES_MAX, Blocks, Segment, check, decode, salvage
 from shardline.limits import BLOCK_BYTES, SECTION_BLOCKS, SILENT_READ_SECONDS, TRANSFER_SECONDS
@@ -50,11 +54,13 @@ class SegmentReader(CountingReader):
         segment, damaged = placement.segment, list[tuple[int, str]]()
         holders = sorted(placement.holders, key=lambda holder: holder[1] in self._slow)
         async with self.turn_for(save), self._buffers.borrow() as buffer:
-            fetch = _Fetch(self, self._client, self.stats_of(save), save, segment, blocks, holders, buffer)
+            fetch = _Fetch(self, self._client, self.stats_of(save), save, segment, blocks, holders, buffer, out)
             try:
                 for enough in range(segment.k, segment.width + 1):
                     if not await fetch.gather(enough):
                         break
+                    if (checksums := await fetch.check_in_place()) is not None:
+                        return checksums
                     # `salvage` finds out which fragment is damaged, which is worth its cost only once `decode` fails.
                     decoder = decode if enough == segment.k else salvage
                     decoded = await maybe_in_thread(
@@ -112,6 +118,7 @@ class _Fetch:
         blocks: Blocks,
         holders: list[tuple[int, str]],
         buffer: memoryview,
+        out: memoryview,
     ) -> None:
         self.save, self.segment, self.blocks = save, segment, blocks
         self.records: dict[int, memoryview] = {}
@@ -127,7 +134,10 @@ class _Fetch:
         self._room = carve(buffer, segment.width, segment.records_size(blocks))
         self._pending: dict[int, asyncio.Task[None]] = {}
         self._laggards: set[str] = set()
+        self._outrun: set[str] = set()
         self._asked_again: set[tuple[int, str]] = set()
+        asks_no_parity = all(index < segment.k for index in list(dict(holders))[: segment.k])
+        self._in_place = InPlace(segment, blocks, out) if asks_no_parity else None
 
     def first(self, count: int) -> dict[int, memoryview]:
         return dict(list(self.records.items())[:count])
@@ -161,15 +171,31 @@ class _Fetch:
                 spares, last_change = spares + 1, now
                 self._laggards.update(self.sources[index] for index in (self._pending if is_overdue else stalled))
             elif silent := [index for index in stalled if self.has_duplicate(index)]:
-                await self._turn_to_duplicate(silent[0])
+                await self._put_off(silent[0])  # Both copies would arrive in the same buffer.
         return True
+
+    async def check_in_place(self) -> NDArray[np.uint64] | None:
+        """Return the blocks' checksums if all lie intact in `out`. Otherwise leave `out` to a decoder."""
+        if not (in_place := self._in_place):
+            return None
+        data, size = range(self.segment.k), len(self.blocks) * BLOCK_BYTES
+        is_whole = all(index in self.records for index in data)
+        if is_whole and (checksums := await maybe_in_thread(size, in_place.checksums)) is not None:
+            return checksums
+        while late := [index for index in data if index in self._pending]:
+            self._outrun |= self._laggards & {self.sources[late[0]]}
+            await self._put_off(late[0])
+        self._in_place = None
+        arrived = {index: self.records[index] for index in data if index in self.records}
+        await maybe_in_thread(size, in_place.copy_out, arrived)
+        return None
 
     def has_duplicate(self, index: int) -> bool:
         """Whether another node has this fragment too, and has not been asked."""
         return any(holder[0] == index and holder not in self._asked_again for holder in self._untried)
 
-    async def _turn_to_duplicate(self, index: int) -> None:
-        """Both copies would arrive in the same buffer, so end the silent node's request. It may be asked once more."""
+    async def _put_off(self, index: int) -> None:
+        """End the request. Its node may be asked once more."""
         holder = index, self.sources[index]
         await cancel_all([self._pending[index]])
         self._asked_again.add(holder)
@@ -177,7 +203,7 @@ class _Fetch:
 
     async def close(self) -> set[str]:
         """End the requests, and return the nodes that were too slow or silent."""
-        outrun = self._laggards & {self.sources[index] for index in self._pending}
+        outrun = self._outrun | self._laggards & {self.sources[index] for index in self._pending}
         self._stats.outrun(outrun)
         await cancel_all(self._pending.values())
         return outrun
@@ -201,6 +227,7 @@ class _Fetch:
     async def _get(self, index: int, node: str) -> None:
         request = GetRecords(Fragment(self.save, self.segment, index), tuple(self.blocks))
         room = self._room[index]
+        into = self._in_place.room_for(index) if self._in_place and index < self.segment.k else room
 
         def heard(message: Message) -> None:
             self._last_heard[index] = self._reader.last_heard = clock.now()
@@ -210,7 +237,7 @@ class _Fetch:
         try:
             with self._stats.request(node, len(room)):
                 await self._client.call(
-                    node, request, Done, into=room, silence_seconds=TRANSFER_SECONDS, on_heard=heard
+                    node, request, Done, into=into, silence_seconds=TRANSFER_SECONDS, on_heard=heard
                 )
             self._reply_seconds.append(clock.now() - self._last_heard[index])
             self.records[index] = room
