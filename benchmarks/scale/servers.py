@@ -40,8 +40,13 @@ class Servers:
         self.store, self._children, self._machines = store, children, machines
         self.other_machines = range(count, machines.count) or range(1)
         """Those that have no servers, unless one machine is all there is."""
+        self.own = own
         self._coordinators = [each for each in own if each.role == "coordinator"]
         self._find_leader()
+
+    @property
+    def leads_here(self) -> bool:
+        return self._leader is not None
 
     def leader_cpu_seconds(self) -> float:
         return cpu_seconds(self._leader.pid) if self._leader else 0

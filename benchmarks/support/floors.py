@@ -9,6 +9,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+import numpy as np
+
 from shardline import linux
 from shardline.limits import MIB
 
@@ -29,7 +31,11 @@ def loopback(size: int, streams: int = 4) -> float:
 
 
 def durable_writes(size: int) -> float:
-    """Past the page cache, which on our machines is faster than through it."""
+    return disk(size)[0]
+
+
+def disk(size: int, parent: Path | None = None) -> tuple[float, float]:
+    """Durable writes, and reads. Both go past the page cache, which on our machines is faster than through it."""
     threads = min(48, size // _PIECE_BYTES)
     pieces = size // _PIECE_BYTES // threads
 
@@ -39,10 +45,31 @@ def durable_writes(size: int) -> float:
                 file.write(piece)
             os.fsync(file.fileno())
 
-    with TemporaryDirectory() as folder:
-        seconds = _seconds_of(write, threads)
+    def read(number: int, piece: mmap.mmap) -> None:
+        with open(os.open(Path(folder, str(number)), os.O_RDONLY | os.O_DIRECT), "rb", 0) as file:
+            while file.readinto(piece):
+                pass
+
+    with TemporaryDirectory(dir=parent) as folder:
+        writing, reading = _seconds_of(write, threads), _seconds_of(read, threads)
     os.sync()
-    return pieces * threads * _PIECE_BYTES / seconds
+    moved = pieces * threads * _PIECE_BYTES
+    return moved / writing, moved / reading
+
+
+def memory(size: int) -> tuple[float, float]:
+    """Copies into memory that is already touched, and plain reads, on all cores at once. Each is the best of three."""
+    threads = len(os.sched_getaffinity(0))
+    with ThreadPoolExecutor(threads) as pool:
+        pairs = list(pool.map(lambda _: np.ones((2, size // threads // 8), np.uint64), range(threads)))
+
+        def rate(work: Callable[[np.ndarray], object]) -> float:
+            started = time.monotonic()
+            list(pool.map(work, pairs))
+            return size / (time.monotonic() - started)
+
+        copies = max(rate(lambda pair: np.copyto(*pair)) for _ in range(3))
+        return copies, 2 * max(rate(np.sum) for _ in range(3))
 
 
 def _seconds_of(work: Callable[[int, mmap.mmap], None], threads: int) -> float:

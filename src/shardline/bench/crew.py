@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import suppress
 from multiprocessing.connection import Connection, wait
 from multiprocessing.process import BaseProcess
+from typing import NamedTuple
 
 from shardline.bench.figures import BenchError, Figures, combine
 from shardline.bench.machines import Machines
@@ -25,12 +26,24 @@ ONE_RANK_AT_A_TIME = {Rank.train, Rank.forget, Rank.check, Rank.prepare_plain_co
 GRACE_SECONDS = 10  # lets the library's own timeouts, which say more, come first
 
 
+class Reply(NamedTuple):
+    """One process's answer to a step."""
+
+    host: str
+    at: float
+    """On the monotonic clock."""
+    figures: Figures
+
+
 class WorkerPool:
     """This machine's ranks of one launch."""
 
     def __init__(self, launch: BenchLaunch, machines: Machines) -> None:
         self._launch, self._machines = launch, machines
         self._processes: dict[Connection, BaseProcess] = {}
+        self._hosts: dict[Connection, str] = {}
+        self.began, self.replies = 0.0, list[Reply]()
+        """Of the last step, on this machine."""
         _, files_max = resource.getrlimit(resource.RLIMIT_NOFILE)
         resource.setrlimit(resource.RLIMIT_NOFILE, (files_max, files_max))  # three for each process
 
@@ -44,17 +57,23 @@ class WorkerPool:
         arguments = (theirs, dict(os.environ), self._launch, ranks, host)
         process = context.Process(target=_serve, args=arguments, name=name, daemon=True)
         process.start()
-        self._processes[ours] = process
+        self._processes[ours], self._hosts[ours] = process, host
         theirs.close()
         self._machines.check()
 
     def take(self, step: Step, *arguments: float) -> Figures:
         """Have every rank on every machine take a step, and return when the last has."""
         self._machines.combine({})
+        self.began, self.replies = time.monotonic(), []
         for pipe in self._processes:
             with suppress(OSError):  # a dead process is reported below
                 pipe.send((step, arguments))
-        return self._machines.combine(combine(self._replies(step.__name__)))
+        self._await_replies(step.__name__)
+        return self._machines.combine(combine(each.figures for each in self.replies))
+
+    @property
+    def pids(self) -> list[int]:
+        return [process.pid for process in self._processes.values() if process.pid]
 
     def kill(self) -> None:
         for process in self._processes.values():
@@ -63,9 +82,9 @@ class WorkerPool:
             process.join()
             pipe.close()
 
-    def _replies(self, step: str) -> list[Figures]:
+    def _await_replies(self, step: str) -> None:
         deadline = time.monotonic() + self._launch.timeout + GRACE_SECONDS
-        busy, replies = dict(self._processes), []
+        busy = dict(self._processes)
         while busy:
             ready = wait(busy, timeout=0.5)
             for pipe in [pipe for pipe in busy if pipe in ready]:
@@ -76,12 +95,11 @@ class WorkerPool:
                     reply = f"the process of {process.name} died"
                 if isinstance(reply, str):
                     raise BenchError(f"{step} failed: {reply}")
-                replies.append(reply)
+                self.replies.append(Reply(self._hosts[pipe], time.monotonic(), reply))
             self._machines.check()
             if busy and time.monotonic() > deadline:
                 late = ", ".join(process.name for process in list(busy.values())[:8])
                 raise BenchError(f"{step} took over {self._launch.timeout:g} s on {late}")
-        return replies
 
 
 def _serve(pipe: Connection, env: dict[str, str], launch: BenchLaunch, numbers: Sequence[int], host: str) -> None:

@@ -126,7 +126,7 @@ class BenchJob:
             pool.take(Rank.forget, step)
             figures |= pool.take(Rank.join)
             if self._local:
-                meters.drop_page_cache(self._local)
+                meters.drop_page_cache(self._local.processes)
             self._progress(f"Restoring step {step} on {layout.workers} workers")
             figures |= self._measure(pool, Rank.restore, step)
             self._progress("Checking every byte")

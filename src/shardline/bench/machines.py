@@ -10,7 +10,7 @@ import msgspec
 
 from shardline.bench.figures import BenchError, Figures, combine
 
-LINE_BYTES_MAX = 1 << 16
+LINE_BYTES_MAX = 1 << 24
 
 
 class Machines:
@@ -45,6 +45,21 @@ class Machines:
             self._send(0, figures)
         total: Figures = self._announce(figures, dict[str, Any])
         return total
+
+    def gather(self, message: object, *, for_all: bool = False) -> list[Any]:
+        """Wait until every machine has called, and return their messages in order: on machine 0, or `for_all`."""
+        messages = [msgspec.json.decode(msgspec.json.encode(message))]
+        if self.index == 0:
+            messages += (self._receive(index, Any) for index in range(1, self.count))
+        else:
+            self._send(0, message)
+        announced: list[Any] = self._announce(messages if for_all else [], list[Any])
+        return announced if self.index else messages
+
+    @property
+    def address(self) -> str:
+        """Where the others reach this machine."""
+        return next((peer.getsockname()[0] for peer in self._peers.values()), "127.0.0.1")
 
     def check(self) -> None:
         """Raise if another machine has gone: our ranks would wait for its ranks until the timeout."""

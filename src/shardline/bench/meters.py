@@ -14,6 +14,7 @@ import numpy as np
 from shardline.admin.client import Admin
 from shardline.bench.figures import Figures
 from shardline.local import LocalStore
+from shardline.local.processes import Process
 from shardline.objects import layout
 from shardline.objects.opening import open_objects
 from shardline.rpc.host_channel import agent_traffic
@@ -68,7 +69,7 @@ def peer_bytes(figures: Figures, store: str, hosts: Sequence[str]) -> Iterator[N
 @contextmanager
 def new_files(figures: Figures, store: LocalStore | str, run: str) -> Iterator[None]:
     def files() -> Mapping[Any, int]:
-        return asyncio.run(_objects(store, run)) if isinstance(store, str) else _node_files(store)
+        return asyncio.run(_objects(store, run)) if isinstance(store, str) else _node_files(store.processes)
 
     before = files()
     yield
@@ -76,8 +77,8 @@ def new_files(figures: Figures, store: LocalStore | str, run: str) -> Iterator[N
     figures.update(stored_files=len(sizes), stored_bytes=sum(sizes))
 
 
-def drop_page_cache(store: LocalStore) -> None:
-    for path in _node_files(store):
+def drop_page_cache(servers: Sequence[Process]) -> None:
+    for path in _node_files(servers):
         with suppress(FileNotFoundError), path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
@@ -117,9 +118,9 @@ async def _objects(address: str, run: str) -> dict[str, int]:
     return sizes
 
 
-def _node_files(store: LocalStore) -> dict[Path, int]:
+def _node_files(servers: Sequence[Process]) -> dict[Path, int]:
     sizes = {}
-    for node in (process for process in store.processes if process.role == "node"):
+    for node in (process for process in servers if process.role == "node"):
         for folder, folders, names in os.walk(node.dir):
             folders[:] = set(folders) - {"trash"}  # a retired save's files are not new ones
             for path in (Path(folder, name) for name in names):

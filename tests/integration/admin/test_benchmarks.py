@@ -44,8 +44,8 @@ RUNS = {
     ),
     "scale.columns": Tiny("--size 1GB --writers 8 --readers 16 --processes 1", r'"requests": [1-9]'),
     "scale.fleet": Tiny(
-        "--writers 4 --ranks-per-host 1 --hosts-per-rack 1 --snapshots 1 --nodes 4",
-        r"Restored and found right \(GB\) \| \d",
+        "--writers 4 --ranks-per-host 1 --hosts-per-rack 1 --snapshots 1 --nodes 4 --probe-seconds 0.1",
+        r"(?s)Restored and found right \(GB\) \| \d.*\| GetBlocks \| [1-9]",
     ),
     "scale.headroom": Tiny("--writers 16", r'"host_planning_cpu_seconds": \d'),
     "scale.intake": Tiny("--size 1GB --writers 8 --readers 16 --processes 1", '"broadcast": false', "intake"),
