@@ -189,6 +189,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Planning a save of 660,000 names](660000-names.md)
 - [One agent of each group calls the leader](combiners.md)
 - [Real agents and real bytes at the full count](real-bytes-at-the-full-count.md)
+- [Where the time goes at the full count](where-the-time-goes.md)
 - [The pump, loans and huge pages](the-pump.md)
 - [Where a restore and a commit wait](where-a-restore-waits.md)
 - [Fewer requests for the same memory](fewer-requests.md)

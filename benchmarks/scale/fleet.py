@@ -295,9 +295,7 @@ def main(
     machines: Annotated[int, typer.Option(min=1, help="Machines that run this same command.")] = 1,
     machine: Annotated[int, typer.Option(min=0, help="Which of them this is. Machine 0 prints the figures.")] = 0,
     servers: Annotated[str, typer.Option(help="The names of the first machines, which run the store.")] = "",
-    port: Annotated[
-        int, typer.Option(help="Where the machines meet. The ports around it are taken too.")
-    ] = 7400,
+    port: Annotated[int, typer.Option(help="Where the machines meet. The ports around it are taken too.")] = 7400,
 ) -> None:
     readers, names = readers or writers * 3 // 4, names or round(writers * _NAMES_PER_WRITER)
     addresses = [socket.gethostbyname(each) for each in servers.split(",") if each]
@@ -332,7 +330,7 @@ def main(
         print("| | Median | Worst |\n|---|--:|--:|")
         for label, values in rows_of(fleet.phases):
             print(f"| {label} | {statistics.median(values):.2f} | {max(values):.2f} |")
-        print(breakdown.tables(records))
+        print("", breakdown.tables(records), sep="\n")
 
 
 if __name__ == "__main__":

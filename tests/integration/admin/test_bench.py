@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -200,6 +201,19 @@ def test_two_machines_add_up_to_one_job(tmp_path: Path) -> None:
     assert other.returncode == 0
     (save,), (restore,) = report["saves"], report["restores"]
     assert save["held_bytes"] == restore["delivered_bytes"] == save["unique_bytes"]
+
+
+def test_machines_gather_their_messages_in_order() -> None:
+    def take_part(index: int) -> list[list[str]]:
+        with Machines(3, index) as machines:
+            machines.meet(("127.0.0.1", port), "settings", 30)
+            return [machines.gather(f"{round}{index}", for_all=round == "b") for round in "abc"]
+
+    with closing(Ports()) as ports, ThreadPoolExecutor(3) as threads:
+        port = ports.claim_any()
+        first, *others = threads.map(take_part, range(3))
+    assert first == [["a0", "a1", "a2"], ["b0", "b1", "b2"], ["c0", "c1", "c2"]]
+    assert others == [[[], ["b0", "b1", "b2"], []]] * 2
 
 
 def test_a_job_token_is_refused_before_any_worker_starts() -> None:
