@@ -13,7 +13,7 @@ On many machines, how far is each phase from what the hardware allows, and is th
         --lose host --no-threads --snapshots 3 --nodes 64 --host-size 300MB --machines 197 --machine N --servers ...
 
 This is one run, on 197 virtual machines with 1,294 cores. Each of the 64 nodes, two coordinators and three etcd members had its own. Each of the other 128 was a rack, with two writing hosts or three reading ones, and every rank was a process.
-Both resumes delivered 1,244 GB, and every byte was right. Nothing hung or failed.
+Both resumes delivered 1,244 GB, and every byte was right. Nothing hung or failed. A sampling profiler watched both coordinators, a node and two agents.
 
 **The counts are the real ones, but the state is 77 GB, a 65th of 5 TB.** Weights are replicated, so a machine's writers and readers hold up to 17.5 GB of it, and their arenas 3.7 GB, in 32 GiB. 5 TB would take 1.4 TB a machine. An optimizer's piece is about 100 kB, which is still more than a block.
 Hosts share machines because beyond 256 machines this network delays the first packet to each peer. Its traffic passes through tunnels that use the machines' cores, and processors differ up to twofold. A host's link is about a 40th of one of 25 Gbit/s, so it shrank roughly as the bytes did.
@@ -82,7 +82,7 @@ A restart loses one host in the middle of a snapshot, and resumes from memory at
 | | Seconds here | With faster links or more bytes |
 |---|--:|---|
 | A slow host goes on serving its partitions | 32 to 34 of a resume | Grows with the bytes |
-| Rescues share the links with the resume from memory | About 19 | Grows with the bytes |
+| Rescues share the links with the resume from memory | Perhaps 19, by comparing the two resumes | Grows with the bytes |
 | The slowest mirror | 11 of a snapshot | Grows with the bytes |
 | Slow nodes get their full share | 4 of a save | Grows with the bytes |
 | The leader plans a launch's first save while the hosts are idle | 2.0 for 2,048 ranks, and 7.2 for 3,072 | Stays |
