@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Hashable, Iterable, Mapping
-from functools import partial
+from functools import cache, partial
 from typing import Any, NamedTuple
 
 import jax
@@ -10,10 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline import DeviceArray, InvalidInputError
-from shardline.adapter import Box, LocatedState, Scalars, Sources, pack_plain
+from shardline.adapter import Box, LocatedState, Scalars, Sources, copy_bytes, pack_plain
 from shardline.jax.arrays import is_array, local_boxes, local_data, sharding_of, stored_type
 
 _POLL_SECONDS = 0.0005
+_LARGE_BYTES = 1 << 16
 
 
 class _Part(NamedTuple):
@@ -83,7 +84,7 @@ class OnDevice(DeviceArray):
                 name, parts = array.name, local_data(_readable(array.name, array.leaf))
             data[array] = parts[array.device]
         if any(array.overlap for array in data):
-            hosts = [jax.sharding.SingleDeviceSharding(array.device, memory_kind="pinned_host") for array in data]
+            hosts = [_pinned_host_of(array.device) for array in data]
             data = dict(zip(data, jax.device_put(list(data.values()), hosts, may_alias=False), strict=True))
         return partial(_read, data)
 
@@ -103,6 +104,11 @@ class OnDevice(DeviceArray):
         raise TypeError("A JAX array cannot be filled in place.")
 
 
+@cache
+def _pinned_host_of(device: jax.Device) -> jax.sharding.Sharding:
+    return jax.sharding.SingleDeviceSharding(device, memory_kind="pinned_host")
+
+
 def _readable(name: str, leaf: Any) -> jax.Array:
     if not isinstance(leaf, jax.Array):
         raise InvalidInputError(f"{name!r} is a ShapeDtypeStruct, and has no data to save.")
@@ -113,7 +119,7 @@ def _readable(name: str, leaf: Any) -> jax.Array:
 
 def _read(data: dict[OnDevice, jax.Array], transfers: Iterable[Any], deadline: float) -> bool:
     """Fill each transfer's target. Of a box that several processes hold, each is asked only for its own part."""
-    for array, part, target, _ in transfers:
+    for array, part, target, size in transfers:
         source = data[array]
         # Reading would block for ever behind a step that hangs, and `stall_limit` would not hold.
         # `is_ready` crashes the process if the array is deleted, whereas reading it only raises.
@@ -125,8 +131,11 @@ def _read(data: dict[OnDevice, jax.Array], transfers: Iterable[Any], deadline: f
         if part and not is_in_host_memory(source):
             source, part = source.reshape(shape)[part], ()
             shape = source.shape
-        items = np.asarray(source).reshape(shape)
-        target.view(items.dtype)[..., 0] = items[part]
+        items = np.asarray(source).reshape(shape)[part]
+        if size >= _LARGE_BYTES and items.flags.c_contiguous and items.nbytes == target.nbytes:
+            copy_bytes(items.ctypes.data, target.ctypes.data, size)
+        else:
+            target.view(items.dtype)[..., 0] = items
     return True
 
 

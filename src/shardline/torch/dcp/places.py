@@ -9,6 +9,7 @@ import torch
 from torch.distributed.checkpoint.planner_helpers import _create_chunk_list, _create_write_items
 
 from shardline import InvalidInputError
+from shardline.torch.protocols import refuse_placeholder, says_where_it_lies
 from shardline.torch.tensors import PLAIN_TYPES, Sharder, bytes_of
 
 _MOMENT_BY_POSITION = re.compile(r"(.+\.)?state\.\d+\.\w+")
@@ -19,7 +20,9 @@ def refuse_misplaced(planner: object) -> None:
     """DCP takes a strided shard for one box. Before 2.14 it also takes a `CheckpointableTensor` for a whole tensor."""
     sharder = Sharder()
     for name, tensor in getattr(planner, "state_dict", {}).items():
-        if isinstance(tensor, torch.Tensor) and (views := sharder.views(name, tensor)):
+        if type(tensor) in PLAIN_TYPES and not says_where_it_lies(tensor):  # Both take it for one whole box.
+            refuse_placeholder(name, tensor)
+        elif isinstance(tensor, torch.Tensor) and (views := sharder.views(name, tensor)):
             ours = {(tuple(each.global_shape), tuple(each.offset), tuple(each.data.shape)) for each in views}
             if any(all(sizes) for *_, sizes in ours ^ _boxes_by_dcp(name, tensor)):
                 kind = "strided shards" if hasattr(tensor, "placements") else "shards"

@@ -174,7 +174,7 @@ class StorageReader(dcp.StorageReader):
                 if (pinned.step, pinned.committed_at) != (self._planned_by.step, self._planned_by.committed_at):
                     self._refuse_unplanned({*pinned.tensors, *pinned.values}, pinned.step, planner, branches)
                 own = pinned.saved(pinned.contents(rename=self._rename), state).own_values if values else {}
-                targets = [data_of(item.storage_index.fqn, target) for item, target, _ in tensors]
+                targets = [data for *_, data in tensors]
                 with pinned.filling(targets):
                     if load := frame_of("load"):  # It calls the objects' `load_state_dict` after this has returned.
                         keep_from_saves(load, targets)
@@ -182,7 +182,7 @@ class StorageReader(dcp.StorageReader):
                     state.update((name, own[name]) for name in state.keys() & own if type(own[name]) is not Unreadable)
                     for name, branch in branches:
                         refuse_reordered_groups(name, branch, state)
-                    for item, target, filled in tensors:
+                    for item, target, filled, _ in tensors:
                         if filled is not target:
                             target.copy_(filled)
                         if isinstance(planner, _EmptyStateDictLoadPlanner) or not is_no_pickle(target):
@@ -263,13 +263,16 @@ class StorageReader(dcp.StorageReader):
 
     def _aim(
         self, item: dcp.ReadItem, planner: dcp.LoadPlanner, state: dict[str, Any]
-    ) -> tuple[dcp.ReadItem, torch.Tensor, torch.Tensor]:
-        """Add the item to the state. Return it, its target and the tensor to fill, a temporary one if dtypes differ."""
+    ) -> tuple[dcp.ReadItem, torch.Tensor, torch.Tensor, Any]:
+        """Add the item to the state. Return it, its target, the tensor to fill and the target's memory.
+
+        If the dtypes differ, the tensor to fill is a temporary one.
+        """
         saved, target = self._saved[item.storage_index.fqn], planner.resolve_tensor(item).detach()
         dtype = dtype_named(saved.dtype, saved.name)
         filled = target if target.dtype == dtype else torch.empty_like(target, dtype=dtype)
-        state[saved.name].append(Shard(data_of(saved.name, filled), saved.shape, tuple(item.storage_offsets)))
-        return item, target, filled
+        state[saved.name].append(Shard(data := data_of(saved.name, filled), saved.shape, tuple(item.storage_offsets)))
+        return item, target, filled, data if filled is target else data_of(saved.name, target)
 
 
 class _Entries(dict[str, Any]):

@@ -12,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 import torch
 
 from shardline import InvalidInputError
-from shardline.adapter import ReusedMemory
+from shardline.adapter import ReusedMemory, copy_bytes
 from shardline.torch import kinds
 from shardline.torch.insides import default_stager, needing, private, private_class
 from shardline.torch.protocols import says_where_it_lies
@@ -59,7 +59,11 @@ class _CopierWithKeptMemory(_Copier):
         return ReusedMemory()
 
     def _stage_untyped_storage(self, storage: Any, *_: Any, **__: Any) -> Any:
-        return torch.from_numpy(self._memory.take(storage.nbytes())).untyped_storage().copy_(storage)
+        staged = torch.from_numpy(self._memory.take(size := storage.nbytes())).untyped_storage()
+        if not (size and storage.device.type == "cpu" and storage.data_ptr()):
+            return staged.copy_(storage)
+        copy_bytes(storage.data_ptr(), staged.data_ptr(), size)
+        return staged
 
     def close(self) -> None:
         vars(self).pop("_memory", None)
