@@ -14,7 +14,7 @@ from hosted import Hosted
 from shardline import PerRank, Shard, register_type
 
 Moments = collections.namedtuple("Moments", "mean count")
-register_type(Moments, "tests.Moments", tuple, Moments._make)
+register_type(Moments, "tests.Moments", list, Moments._make)
 
 
 def commit(store, run, step, state, ranks=1, axis=0):
@@ -47,6 +47,7 @@ def compare_two_layouts(store):
     first |= {"large": rng.standard_normal((4500, 4000), np.float32).astype(np.float64), "empty": np.zeros((0, 4))}
     first |= {"grown": np.ones((6, 6)), "gone": np.ones(3), "loss": 0.5, "epoch": 3, "moments": Moments(1.0, 2)}
     first |= {"dates": np.array(["2020-01-01"] * 2, "M8[D]"), "seeds": lambda rank: PerRank(rank)}
+    first["seen"] = {Moments(0, 0)}
     second = first | {"a": first["a"] * 1.01, "b": first["b"] * 9, "c": first["c"] * 2, "nan": first["nan"].copy()}
     second |= {"large": first["large"].copy(), "grown": np.ones((9, 6)), "new": "text", "loss": float("nan")}
     second |= {
@@ -82,7 +83,7 @@ def compare_two_layouts(store):
     assert [found[name]["relative"] for name in "bca"] == pytest.approx([8, 1, 0.01], 1e-4)
     sides = {name: (each.get("first"), each.get("second")) for name, each in found.items()}
     assert (sides["loss"], sides["new"], sides["seeds"]) == ((0.5, "nan"), (None, "text"), ("[0, 1]", "[0, 1, 2]"))
-    assert sides["moments"][1] == "('tests.Moments', (1.0, 3))"
+    assert sides["moments"][1] == "('tests.Moments', [1.0, 3])"
     assert diff(store, "run", 1, 7, "--other-run", "twin") == {}
 
     lines = [line.split() for line in shardline(store, "diff", "run", 1, 2, "--match", "[bl]*", exits=1).splitlines()]
@@ -90,6 +91,7 @@ def compare_two_layouts(store):
     values = {
         each["name"]: each["value"] for each in shardline_json(store, "show", "run")["tensors"] if "value" in each
     }
+    assert "tests.Moments" in values.pop("seen")
     assert values == {"epoch": 3} | {name: sides[name][1] for name in ("loss", "new", "seeds", "moments")}
     assert "no step 9" in shardline(store, "diff", "run", 1, 9, exits=5)
 

@@ -53,6 +53,8 @@ def follow_a_life(store):
     with store.launch("other", 1) as job:
         job.commit(1)
     eventually(lambda: info(store).state == info(store, "other").state == "stopped")
+    with store.launch("other", 1):
+        assert info(store, "other").state == "running"
     store.stop_agents()
     assert (info(store).steps_at_risk, info(store).last_failure.step) == (0, 5)
     printed = json.loads(shardline(store, "status", "--check", "--json", exits=AT_RISK).splitlines()[0])

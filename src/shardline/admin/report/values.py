@@ -28,7 +28,10 @@ def brief_of(tensor: Tensor, chunks: Sequence[bytes]) -> Brief:
 
 
 def brief_of_trees(trees: Sequence[Any], is_list: bool) -> Brief:
-    values = [from_tree(_unregistered(each)) for each in trees[: _repr.maxlist + 1]]
+    try:
+        values = [from_tree(_unregistered(each)) for each in trees[: _repr.maxlist + 1]]
+    except TypeError:  # a key of a registered type may have been encoded as a list
+        return brief(list(trees) if is_list else trees[0])
     return brief(values if is_list else values[0])
 
 
