@@ -63,6 +63,8 @@ Each page records one design decision: the problem, the options that were tried 
 - [Snapshots are saves that stop early](snapshots.md)
 - [The tiling check and the order of the manifest](tiling-and-manifest.md)
 - [The last sound step](the-last-sound-step.md)
+- [Finding a divergence](finding-a-divergence.md)
+- [Seeing that a run is protected](seeing-that-a-run-is-protected.md)
 - [Comparing copies](comparing-copies.md)
 - [Comparing replicas in one pass](comparing-in-one-pass.md)
 - [Declaring DDP's replicas](declaring-ddp-s-replicas.md)

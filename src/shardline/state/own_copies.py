@@ -36,6 +36,12 @@ class OwnCopies:
             self._versions[needs] = self._versions_of_ranks_with(needs)
         return self._versions[needs].get(name, [])
 
+    def copies(self, name: str) -> list[Any]:
+        """Return the value of each rank that saved it, in order of rank."""
+        numbers = {part: self.trees[part].own[name] for part in self._parts.get(name, ())}
+        found = ((entry, numbers[part]) for entry in self._entries for part in entry.trees if part in numbers)
+        return [entry.values[np.frombuffer(entry.positions, "<i4")[number]] for entry, number in found]
+
     def shares_of(self, names: Set[str]) -> set[frozenset[str]]:
         """Return each choice of these leaves that some rank saved."""
         in_parts = {part: names & set(tree.leaves()) for part, tree in self.trees.items()}

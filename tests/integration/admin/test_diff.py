@@ -123,3 +123,8 @@ def test_the_report_names_the_first_layer_of_a_spike_among_thousands(hosted_fold
     assert "No norm jumps" in shardline(hosted_folder, "report", "run", "--match", "padded", "--out", file)
     shown = shardline_json(hosted_folder, "show", "run", "--match", "count")
     assert shown["tensors"][0]["value"] == 60**3
+
+    shardline(hosted_folder, "rewind", "run", 30)
+    assert shardline_json(hosted_folder, "report", "run", "--out", file)["jumps"] == result["jumps"]
+    commit(hosted_folder, "run", 45, {name: np.ones(4, np.float32) for name in names})
+    assert "No norm jumps from step 10 to step 45" in shardline(hosted_folder, "report", "run", "--out", file)

@@ -25,11 +25,11 @@ from shardline.torch import Checkpointer
 pytestmark = pytest.mark.filterwarnings("ignore:torch.distributed is disabled")
 
 
-def save_differing_values(store, run, row_of_rank_1=7):
+def save_differing_values(store, run, rows=(8, 7)):
     """Rank 1's `row` is a number that rank 0 has earlier in its state. Only the ranks know the type of `mode`."""
     rank, mode = dist.get_rank(), enum.Enum("Mode", "FAST")
     shardline.register_type(mode, "test.Mode", lambda each: each.name, lambda name: mode[name])
-    state = {"step": 7, "data": Holder({"row": row_of_rank_1 if rank else 8}), "seen": {rank: 1}, "mode": mode.FAST}
+    state = {"step": 7, "data": Holder({"row": rows[rank]}), "seen": {rank: 1}, "mode": mode.FAST}
     with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
         ckpt.commit(1, state | {"model": {f"stage{rank}": torch.ones(2)}})
 
@@ -85,11 +85,12 @@ def test_an_export_names_the_copies_that_it_cannot_carry(healthy, run, tmp_path)
     assert (result["tensors"], result["left_out"]) == (2, [])
 
 
-def test_diff_sees_a_value_that_has_changed_on_one_rank_only(healthy, run):
-    on_ranks(healthy, 2, save_differing_values, other := secrets.token_hex(8), 9)
+def test_diff_sees_a_value_that_has_changed_on_one_rank_only(healthy):
+    on_ranks(healthy, 3, save_differing_values, run := secrets.token_hex(8), (8, 7, 7))
+    on_ranks(healthy, 3, save_differing_values, other := secrets.token_hex(8), (8, 8, 7))
     printed = command(healthy, "diff", run, 1, 1, "--other-run", other, "--json", exits=1)
     assert json.loads(printed.splitlines()[0]) == [
-        {"name": "data.row", "kind": "value", "first": "[8, 7]", "second": "[8, 9]"}
+        {"name": "data.row", "kind": "value", "first": "[8, 7, 7]", "second": "[8, 8, 7]"}
     ]
 
 

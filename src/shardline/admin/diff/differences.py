@@ -137,8 +137,9 @@ def _of_ranks(by_rank: Mapping[int, Value]) -> Value:
 
 def _own_value(side: Side, name: str) -> Value:
     """Under PyTorch the ranks' copies may differ, and the entry itself is only the lowest rank's."""
-    versions = side.exporter.versions(name)
-    return _value_of(list(map(pack_value, versions))) if len(versions) > 1 else side.values[name]
+    if side.exporter.differed([name]):
+        return _value_of(list(map(pack_value, side.exporter.copies(name))))
+    return side.values[name]
 
 
 def _told(side: Side, tensor: Tensor | None) -> Brief | msgspec.UnsetType:

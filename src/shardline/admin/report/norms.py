@@ -6,7 +6,7 @@ import shlex
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
-from math import prod
+from math import inf, prod
 from typing import NamedTuple
 
 import msgspec
@@ -161,10 +161,20 @@ async def read_norms(leader: LeaderClient, run: str, is_wanted: Callable[[str], 
 
     steps = (await leader.call(ListSteps(run), Steps)).steps
     await run_all(map(add, steps[::-1][:_STEPS_MAX]), _STEPS_AT_ONCE)
-    # After `overwrite=True`, the steps from before are of another experiment.
-    latest = max(columns, key=lambda each: steps.index(each.checkpoint.step), default=None)
-    own = [each for each in columns if latest and each.checkpoint.beginning == latest.checkpoint.beginning]
+    own = _of_one_history(sorted(columns, key=lambda each: steps.index(each.checkpoint.step), reverse=True))
     return _joined(sorted(own, key=lambda each: each.checkpoint.step)) if own else None
+
+
+def _of_one_history(columns: list[_Column]) -> list[_Column]:
+    """The latest comes first. What a rewind has gone past stays only until the run commits again."""
+    own, bound = [], inf
+    has_gone_on = all(each.checkpoint.number <= columns[0].checkpoint.number for each in columns)
+    for column in columns:
+        checkpoint = column.checkpoint
+        if checkpoint.beginning == columns[0].checkpoint.beginning and checkpoint.step < bound:
+            own.append(column)
+            bound = checkpoint.step if has_gone_on and checkpoint.number else bound  # a copy may have come at any time
+    return own
 
 
 def _listing_of(saved: SavedTensors, is_wanted: Callable[[str], bool]) -> _Listing:

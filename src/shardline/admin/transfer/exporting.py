@@ -110,11 +110,11 @@ class Exporter:
 
     def differed(self, names: Iterable[str]) -> list[str]:
         """Return those of these values that differed between ranks. `read_values` gives the lowest rank's."""
-        return [name for name in names if self.versions(name)[1:]]
+        return [name for name in names if self._pinned.has_own_copies and self._pinned.own_copies().versions(name)[1:]]
 
-    def versions(self, name: str) -> list[Any]:
-        """Return the different copies of a value, in order of rank, if the ranks have each saved their own."""
-        return self._pinned.own_copies().versions(name) if self._pinned.has_own_copies else []
+    def copies(self, name: str) -> list[Any]:
+        """Return each rank's copy of a value that has `differed`."""
+        return self._pinned.own_copies().copies(name)
 
     def read_per_rank(self, name: str) -> list[Any]:
         """Raise NotFoundError if some ranks saved none, since a position in the list would not be a rank."""
