@@ -10,14 +10,20 @@ It reads both steps as an export does, in slabs, so the layouts do not matter. T
 
 - **The order.** By the absolute change, the largest tensor always wins. Against the larger of the two norms, a tenfold and a millionfold rise look alike. So it is the norm of the change over that of the first tensor. A tensor that was all zeros counts as 1, or every fresh bias would come before a spike.
 - **Equal means equal bytes,** so a NaN equals itself, and -0 differs from 0. Across two dtypes it means equal numbers, and the dtype is a difference too.
-- **The arithmetic** is NumPy's, in float32 on pieces that stay in the cache. A piece whose sum of squares comes near either end of the range is done again with scaling. No C was needed, since reading takes most of the time.
+- **The arithmetic** is NumPy's, in float32 on pieces that stay in the cache. A piece whose sum of squares comes near either end of the range is done again with scaling. We wrote no C for it, since equal steps take nearly as long as different ones.
 - **Plain values** are compared as they are stored, so no type must be registered. Under PyTorch each rank has its own copy, and the entry is only the lowest rank's. Where they differ, `diff` compares them rank by rank. The first version compared the sets of different copies, and took 8, 7, 7 for equal to 8, 8, 7.
 
-`python -m benchmarks.speed.diff` times it in a folder, from the page cache, with every item changed. In seconds:
+`python -m benchmarks.speed.diff` times it in a folder, from the page cache, with every item changed. These seconds are from three cores of a very busy machine, and include the start of each command:
 
-FIGURES
+| Each step has | `cat` of both | A restore of both | `diff` | Of equal steps | `show` | `report` |
+|---|---|---|---|---|---|---|
+| 2 GB in 400 tensors, a first run | 0.64 | 4.4 | 5.1 | 5.1 | 1.4 | 1.5 |
+| The same, three runs under more load | 0.62 to 0.65 | 6.0 to 7.0 | 8.2 to 8.7 | 5.7 to 7.3 | 1.5 to 1.6 | 1.6 |
+| 200 MB in 100,000 tensors | 0.06 | 8.4 | 15.0 | 12.2 | 4.7 | 2.1 |
 
-With 100,000 tensors of 2 kB, on three cores of a very busy machine, one run each:
+So it takes 1.2 to 1.4 times as long as a restore of both steps, and 8 to 13 times as long as `cat`, which checks nothing. A try with 8 GB a step on a quiet machine gave no figure: five runs passed their limit of 90 s for the whole program, and the sixth found the disk full of their files. Which part was slow there is unknown.
+
+These changes were made for the last row, and timed under another load:
 
 | | Seconds |
 |---|---|
