@@ -32,14 +32,17 @@ class Lookup:
         saved = read_tensor_pages(tensor_pages)
         positions = {tensor.name: position for position, tensor in enumerate(saved.tensors)}
         rows_by_reader, wanted, bucketings, replicas = [], [], [], []
+        matched = None  # The ranks of a host mostly have the same tensors.
         for number, reader in enumerate(self._readers):
-            found = [positions.get(tensor.name, -1) for tensor in reader.tensors]
-            try:
-                rows = match_tensors(reader, [saved.tensors[each] if each >= 0 else None for each in found])
-            except ShardlineError as error:
-                self.errors[number], rows = error, np.zeros(0, np.int64)
-            boxes = reader.boxes[rows]
-            position = np.array(found, np.int64)[boxes.tensor]
+            if reader.tensors != matched:
+                found, matched = np.array([positions.get(each.name, -1) for each in reader.tensors], np.int64), None
+                try:
+                    were = [saved.tensors[each] if each >= 0 else None for each in found.tolist()]
+                    is_read, matched = match_tensors(reader.tensors, were), reader.tensors
+                except ShardlineError as error:
+                    self.errors[number], is_read = error, np.zeros(len(found), np.bool_)
+            boxes = reader.boxes[rows := np.flatnonzero(is_read[reader.boxes.tensor])]
+            position = found[boxes.tensor]
             lo, hi = boxes.lo[:, : self._root.dimensions], boxes.hi[:, : self._root.dimensions]
             rows_by_reader.append(rows)
             replicas.append(boxes.replicas)

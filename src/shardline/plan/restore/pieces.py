@@ -9,6 +9,7 @@ import numpy as np
 from shardline.plan.boxes import (
     Boxes,
     Ints,
+    Mask,
     Table,
     Tensor,
     c_strides,
@@ -19,7 +20,6 @@ from shardline.plan.boxes import (
     starts_of,
 )
 from shardline.plan.index import Bucketing, Listings, bucket_keys, key_of
-from shardline.plan.layout import Layout
 from shardline.plan.restore.mismatches import refuse_mismatches, why_unfit
 
 
@@ -48,10 +48,10 @@ class Pieces(Table):
         return self if is_sorted else self[np.argsort(self.address, kind="stable")]
 
 
-def match_tensors(wanted: Layout, saved: Sequence[Tensor | None]) -> Ints:
-    """Return the rows of the boxes to read, or raise. `saved` is what the checkpoint has under each wanted name."""
-    is_read, missing, unfit = np.ones(len(wanted.tensors), np.bool_), [], []
-    for number, (tensor, found) in enumerate(zip(wanted.tensors, saved, strict=True)):
+def match_tensors(wanted: Sequence[Tensor], saved: Sequence[Tensor | None]) -> Mask:
+    """Say which tensors to read, or raise. `saved` is what the checkpoint has under each wanted name."""
+    is_read, missing, unfit = np.ones(len(wanted), np.bool_), [], []
+    for number, (tensor, found) in enumerate(zip(wanted, saved, strict=True)):
         if found == tensor:
             continue
         if found is None:
@@ -61,7 +61,7 @@ def match_tensors(wanted: Layout, saved: Sequence[Tensor | None]) -> Ints:
         elif found.is_array:  # An empty list asks for no part of it.
             is_read[number] = False
     refuse_mismatches(missing, unfit)
-    return np.flatnonzero(is_read[wanted.boxes.tensor])
+    return is_read
 
 
 class WantedBoxes:
