@@ -104,9 +104,17 @@ BENCHMARKS = {
         "speed.first_commit",
         Goal("From a new script's start to its first commit (s)", field("seconds", case="first commit"), most=2),
     ),
-    "from_memory": Benchmark(
-        "rivals.from_memory",
-        Goal("A restore from memory, over DCP's speed from the page cache", field("times_faster"), least=4),
+    "resume": Benchmark(
+        "ratios fsdp hsdp many tiny --parts floors,dcp,restores",
+        Goal(
+            "A cold restore from a folder, of plain reads", after("fsdp: A cold restore from a folder.*: "), least=0.85
+        ),
+        Goal("DCP's cold load over our joining and restore", after("fsdp: DCP's cold.*: "), least=1.3),
+        Goal("... with replicas", after("hsdp: DCP's cold.*: "), least=2),
+        Goal("DCP's cached load over our joining and restore from memory", after("fsdp: DCP's cached.*: "), least=2.5),
+        Goal("... with replicas", after("hsdp: DCP's cached.*: "), least=2),
+        Goal("With 3,000 small tensors, a restore from memory over a stall", after("many: A restore.*: "), most=5),
+        Goal("A tiny job from a cold process, over DCP's", after("tiny: A job that .*: "), most=1.25),
     ),
     "hardware": Benchmark(
         "speed.hardware",

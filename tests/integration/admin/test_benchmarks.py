@@ -33,9 +33,8 @@ RUNS = {
     "failures.notice": Tiny("--rows all --stores folder --megabytes 1", '"redone": ', has_own_network=True),
     "full_count": Tiny("--model dense --writers 8 --size 4MiB --restores 2", r"On 12: out of storage[^|]*\| \d"),
     "peers": Tiny(f"{RANKS} --saves 2 --no-seaweedfs", "Seconds lost a day", "peers"),
-    "ratios": Tiny("hsdp tiny --scale 0.001 --ranks 4 --tries 1", "tiny: A job that loads"),
+    "ratios": Tiny("--scale 0.001 --ranks 4 --tries 1", "tiny: A job that loads", "resume"),
     "rivals.dcp_planning": Tiny("--writers 4 --readers 6 --tensors 3", r'"coordinator_seconds": \d'),
-    "rivals.from_memory": Tiny(RANKS, r'"readers": \[1, 2\]', "from_memory"),
     "scale": Tiny(
         "--writers 32 --readers 24 --names 3000 --hosts-per-rack 2 --nodes 4 --processes 1"
         " --snapshots 1 --commits 1 --rest-seconds 0.1",
