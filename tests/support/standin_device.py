@@ -240,6 +240,8 @@ class OnGpu(torch.Tensor):
             return first
         if function in (aten.index.Tensor, aten.equal.default):  # Each waits for a transfer.
             Cuda.active.current_stream().synchronize()
+        if function is aten.clone.default and Cuda.active.is_fragmented:
+            raise torch.OutOfMemoryError
         if function is aten._foreach_copy_.default:
             Cuda.active.kernels.append(("copy", Cuda.active.current_stream()))
         return tree_map_only(torch.Tensor, OnGpu, function(*args, **kwargs))
