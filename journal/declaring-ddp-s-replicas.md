@@ -9,7 +9,7 @@ The wrapper says which ranks hold a parameter, but not which ranks *save* it. A 
 | Declare whatever the wrapper has | Such programs would fail. |
 | A collective or a barrier in each save | A save would wait for every rank, also in a signal handler. |
 | The first rank stages all, and the others only hash | One host would upload everything, and a state on another rank alone would still fail. |
-| Learn from the leader's plan of the first save | The first arena would be whole, and arenas do not shrink. A later change would still lose a save. |
+| Learn from the leader's plan of the first save | The first arena would be whole after a resume too. A later change would still lose a save. |
 | Agree on objects at the restore | Ranks may have the same optimizer with different moments, as a sharded Muon has. |
 | **Agree once on names, and keep to it with stand-ins** | |
 
@@ -18,11 +18,16 @@ Only the last was built.
 **Offers.** When a rank first meets such tensors, it adds one to a counter in the process group's store, under a digest of their names, types and shapes. It declares them once the counter has reached the size of the group.
 Until then it stages them whole, which is always right, since the planner uses the holders that declare the fewest replicas. The parameters are one offer, and each optimizer's moments another.
 
-The rank waits for the counter for a second, or a quarter of `stall_limit` if that is less. That is a timer, but it decides only the size of the arenas: without it, all but the last rank to arrive would allocate whole ones.
-A thread asks the store, so a paused one cannot hold the save up. An offer that stays open is looked at again at each save, without waiting.
+A thread makes the offers and counts them, for a minute after each call, so no save waits for the store or for another rank. A restore offers what it has filled, and `prepare` waits up to a second for the count.
+The first version also waited in the save that made an offer, which broke the promise that a save waits for no other process.
+
+Without that wait, a new run's first save stages its moments whole. No other arena is reserved at that size, and that one is replaced when it is next used. Ranks that have seen the count and ranks that have not may share a step.
+The counter's key has the launch's name and epoch, so no other Checkpointer counts an old offer.
 
 **Stand-ins.** A rank that has made an offer and later leaves the entry out still has the tensor. It stages its part, marked by a replica number beyond the last. The planner uses that only if another rank declares the same tensor.
 So nothing is saved that all ranks have left out. If the rank has also freed the tensor while others still save it, the save fails and names the missing replica.
+
+A name stays with the first tensor that was offered for it, and the digest has the wrapper's number. Without those, a restore into a second model made its tensors the stand-ins, and the next save failed as if replicas differed.
 
 We first found the tensor again by a weak reference. That would make `torch.utils.swap_tensors` refuse it, so it goes by its parameter, optimizer and key.
 

@@ -47,26 +47,35 @@ def staged_weights(ckpt):
     return max(slot._arena.capacity for slot in ckpt._stager._slots if slot._arena) // WEIGHT_BYTES
 
 
+def until_agreed(ckpt):
+    ckpt._replicas._offers.wait(PATIENCE)
+    assert not ckpt._replicas._offers.open
+
+
 def commit_and_resume(store, run):
-    replicas.PATIENCE_SECONDS, staged = PATIENCE, []
-    for step in 1, 2:
-        with Checkpointer(store, run, stall_limit=4 * PATIENCE) as ckpt:
-            ckpt.restore(state := new_state())
+    replicas.PREPARE_SECONDS, staged = PATIENCE, []
+    for start in "new", "resumed", "prepared":
+        with Checkpointer(store, run if start != "prepared" else f"{run}-prepared") as ckpt:
+            step = ckpt.restore(state := new_state()) or 0
             train(state)
-            ckpt.commit(step, state)
-            assert_restores(ckpt, state)
+            ckpt.prepare(state) if start == "prepared" else until_agreed(ckpt)
+            for later in range(step + 1, step + (5 if start == "new" else 2)):
+                assert ckpt.snapshot(later, state).wait(PATIENCE).status == "held"
+                until_agreed(ckpt)
             staged.append(staged_weights(ckpt))
+            ckpt.commit(later + 1, state)
+            assert_restores(ckpt, state)
     with Checkpointer(store, run, host=f"{run}-{dist.get_rank()}") as ckpt:
         ckpt.restore(state)
         if dist.get_rank() == 1:
             state["model"].module[2].weight.data.view(torch.int32)[100, 7] ^= 1 << 20
-        outcome = ckpt.save(3, state).wait(PATIENCE)
+        outcome = ckpt.save(20, state).wait(PATIENCE)
         return staged, outcome.status, outcome.reason
 
 
 def test_each_rank_stages_its_share_and_a_flipped_bit_is_blamed_on_its_rank(healthy):
     for staged, status, reason in on_ranks(healthy, RANKS, commit_and_resume, run := secrets.token_hex(8)):
-        assert staged == [3, 3]  # of the nine that it holds
+        assert staged == [3, 3, 3]  # of the nine that it holds
         assert status == "failed" and f"outvote rank 1 on host '{run}-1'" in reason
 
 
@@ -80,6 +89,8 @@ def leave_entries_out(store, run, at_first):
             assert (outcome := ckpt.save(step, own, overlap=step % 2 == 1).wait(PATIENCE)).status == "committed", (
                 outcome
             )
+            if len(ranks) == RANKS and not at_first:
+                until_agreed(ckpt)
             assert ckpt.restore(other := new_state() | {"step": 0}) == step
             assert all(torch.equal(*pair) for pair in zip(tensors_of(state), tensors_of(other), strict=True))
         # No stand-in may count if all ranks leave an entry out, or if one has another tensor under its name.
@@ -99,16 +110,27 @@ def test_some_ranks_may_leave_the_model_out_from_the_start_or_later(healthy):
 
 
 def commit_beside_a_silent_store(store, run):
+    """Rank 1's offers arrive, but it never hears of the others'. So it stages all, and they stage their parts."""
     train(state := new_state())
+    real, replicas.PREPARE_SECONDS, staged = replicas.store_of, PATIENCE, []
     replicas.store_of = lambda _: SimpleNamespace(add=lambda *_: threading.Event().wait())
     with Checkpointer(store, run) as ckpt:
         ckpt.commit(1, state)
+        staged.append(staged_weights(ckpt))
         assert_restores(ckpt, state)
-        return staged_weights(ckpt)
+    is_deaf = dist.get_rank() == 1
+    replicas.store_of = lambda group: SimpleNamespace(add=lambda *each: real(group).add(*each) * (not is_deaf))
+    replicas.PREPARE_SECONDS *= not is_deaf
+    with Checkpointer(store, f"{run}-mixed") as ckpt:
+        ckpt.prepare(state)
+        ckpt.commit(1, state)
+        staged.append(staged_weights(ckpt))
+        assert_restores(ckpt, state)
+    return staged
 
 
-def test_whole_copies_are_staged_if_the_process_group_s_store_is_silent(healthy):
-    assert on_ranks(healthy, RANKS, commit_beside_a_silent_store, secrets.token_hex(8)) == [9] * RANKS
+def test_a_rank_that_hears_nothing_from_the_process_group_s_store_stages_whole_copies(healthy):
+    assert on_ranks(healthy, RANKS, commit_beside_a_silent_store, secrets.token_hex(8)) == [[9, 3], [9, 9], [9, 3]]
 
 
 def zero(parameters):

@@ -94,6 +94,8 @@ class ArenaSlot:
         self._awaits_lock = False
         self._copy_thread = copy_thread
         self._has_own_copy_thread = False
+        self.may_be_too_large = False
+        """If so, the arena is replaced by the first copy that leaves a quarter of it unused."""
 
     @property
     def is_ready(self) -> bool:
@@ -154,11 +156,13 @@ class ArenaSlot:
         if (arena := self._arena) is None or not self._will_do(arena, size):
             self._arena = arena = None
             arena = _allocate(size + _SPARE_BYTES, self._rank, self._files)
-            self._arena, self._touched_bytes = arena, 0
+            self._arena, self._touched_bytes, self.may_be_too_large = arena, 0, False
         return arena
 
     def _will_do(self, arena: Arena, size: int) -> bool:
         """An arena that would end with the agent is replaced as soon as some agent offers a file."""
+        if self.may_be_too_large and 4 * (size + 2 * _SPARE_BYTES) < 3 * arena.capacity:
+            return False
         has_name = arena.is_file and os.fstat(arena.fd).st_nlink > 0
         return arena.capacity >= size and (has_name or not self._files.has_file_for(size + _SPARE_BYTES))
 
