@@ -49,11 +49,14 @@ from shardline.rpc.host_channel import SharedMemory
 from shardline.rpc.manifests import get_listings, get_manifest_header, get_pages, get_segments
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, cancel_all, in_thread, maybe_in_thread
+from shardline.runtime.threads import ThreadPool
 
 _HOLD_SECONDS = 0.5
 _RELOCATE_SECONDS = 0.25
 LOCATED_SECTIONS_MAX = 256
 """A host that wants more asks only where those are that it will not get from an owner."""
+_openers = ThreadPool(8)
+"""A mount that hangs must not take the threads that snapshots need."""
 
 Offer = Callable[[Loan, SharedMemory], Awaitable[bool]]
 """Has the workers copy the blocks out of the file, and says whether all have."""
@@ -213,7 +216,8 @@ class BlockFetcher:
         if not (objects and stored and loan.segment.k == 1):
             return 0
         path = Path(objects.address, layout.segment(stored.run, stored.serial, loan.segment.id))
-        if not await offer(loan, await in_thread(lambda: SharedMemory(direct_io.open_for_reading(path)))):
+        opening = _openers.submit(lambda: SharedMemory(direct_io.open_for_reading(path)))
+        if not await offer(loan, await asyncio.wrap_future(opening)):
             return 0
         self._context.traffic.bytes_in += (size := loan.segment.plain_size(loan.blocks))
         return size
