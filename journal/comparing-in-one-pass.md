@@ -39,6 +39,29 @@ The wrong guess was that arithmetic mattered. The prefetch gained more than the 
 
 To hash the own part while it is copied was not built. It would spare the agent a pass that nobody waits for, lengthen the stall, and no longer cover the arena.
 
+## The result
+
+`python -m benchmarks.ratios --parts floors,dcp,stalls,turns` ran once for each state and commit, in turn, on a quiet EPYC with 32 cores. These are the slowest rank's ms: the median of three to five tries, and the worst. Before is 2eaae7c3, and after is ae43c670. The changes were not timed one by one there.
+
+| | HSDP, 4x4: before | after | DDP, 8 ranks: before | after | FSDP, 16 ranks: before | after |
+|---|--:|--:|--:|--:|--:|--:|
+| DCP's stall | 474 (531) | 585 (587) | 552 (670) | 712 (717) | 164 (185) | 178 (185) |
+| One read of what a rank holds | 204 (243) | 226 (252) | 315 (409) | 368 (389) | 66 (75) | 62 (67) |
+| A snapshot's stall | 394 (403) | **243** (275) | 386 (449) | **280** (386) | 91 (116) | 90 (110) |
+| ... in turns | | **93** (112) | | **61** (77) | | |
+| The call with `overlap` | 25 (88) | 26 (108) | 62 (65) | 34 (51) | 23 (30) | 25 (29) |
+| A commit | 1,421 (1,459) | 1,302 (1,462) | 1,418 (1,643) | **997** (1,042) | 5,175 (6,637) | 1,519 (1,695) |
+| Plain writes | 792 (905) | 813 (906) | 386 (398) | 397 (429) | 874 (1,051) | 928 (953) |
+
+DCP was slower in the later run of each pair. Against its earlier figures, the stall's lead would be 1.95 under HSDP and 1.97 under DDP, and not 2.4 and 2.5. The stall is at the memory's limit, so the prefetch in the copy gains nothing once 16 ranks copy at once.
+The disk slowed down during the FSDP runs, so their commits say little. The best of ours took 1,104.
+
+**The call with `overlap` grows with the bytes mostly in its first tries.** Under HSDP the calls took 57, 108, 78, 19, 26 and 23 ms, and under DDP 64, 51, 49, 34, 11 and 11. The first three or four meet small pages, or the thread that makes them huge. After that, 1 GB on a rank costs what 0.25 GB does. Nothing was changed there.
+
+**It still misses its target.** One rank alone takes 5.4 ms for the FSDP state: 1.0 to walk it, 0.5 to plan, 1.4 for the watch, and 1.8 to copy the 16 MiB of tensors that no module or optimizer claims. Sixteen ranks take 25. We suspect that the first ranks' copies take the memory's bandwidth from the others' calls, but did not show it. To delay the copy would be a timer that only moves the cost.
+
+**A DDP commit cannot reach 70% of plain writes while every rank reads its whole copy first.** The stall of 274 ms and plain writes of 397 allow 59%. It reaches 40%, and we did not trace the other 330 ms. The agent's hash of the staged parts is among them, since it comes before the upload.
+
 ## In turns
 
 With `compare_in_turns`, each declared tensor has one of 16 turns by its name, and a snapshot's step chooses a turn. The other boxes report that no hash was taken. `save` and `commit` compare all.

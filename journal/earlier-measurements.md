@@ -630,3 +630,13 @@ A later comparison ran ca0f01e against the same baseline, four times each.
 | Cold restore on 24 workers | 2.66 (2.34 to 3.01) | 2.87 (2.64 to 3.05) | +8% |
 
 Both comparisons show slower cold restores, so **the loss is probably real.** Its cause is not known.
+
+## Three versions of `shardline bench`
+
+`shardline bench` saves 1 GiB from 16 ranks. Three versions took turns three times:
+
+| Median (worst) | Stall (ms) | Commit (s) | Cold restore on 12 (s) | On 24 (s) |
+|---|--:|--:|--:|--:|
+| 581d618 | 41 (43) | 0.69 (0.72) | 2.99 (3.07) | 5.14 (5.66) |
+| 2346c71 | 31 (33) | 0.67 (0.68) | 1.29 (1.39) | 1.50 (1.54) |
+| c791e5b5 | 35 (41) | 0.63 (0.64) | 1.25 (1.30) | 1.43 (1.47) |
