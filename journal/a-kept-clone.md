@@ -16,6 +16,19 @@ With 64 replicas a rank stored 1/64 of its bytes, but cloned, fetched and hashed
 - **One Triton kernel hashes what is not staged.** The agent adds the hash of the staged bytes, so a wrong kernel or a bad transfer fails a save and spoils none. At its first use on a device the kernel must agree with the host on six ranges, which begin and end within words and blocks. Otherwise the host hashes, as it does for tensors that are not contiguous.
 - **A tensor in a plain value** is queued into page-locked memory. The call packs the value to learn its size, and the copy thread packs it again. A tensor that is a dict's key or in a set still makes the call wait.
 
+## The figures
+
+`benchmarks/speed/device_calls.py` sends CPU tensors through this path. These are three alternating runs on three cores of a busy machine, in ms. The goals are 8 and 20 added.
+
+| Tensors | | Added to a step | CPU in the call | CPU on other threads |
+|--:|---|---|---|---|
+| 800 | Before | 37, 36, 28 | 10.2, 8.9, 7.7 | 12.9, 12.3, 11.0 |
+| 800 | After | 9.6, 11.4, 11.1 | 7.3, 6.5, 6.7 | 2.6, 2.6, 2.4 |
+| 3,400 | Before | 140, 132, 90 | 41, 37, 23 | 48, 44, 30 |
+| 3,400 | After | 28, 28, 21 | 25, 23, 17 | 2.7, 2.8, 2.4 |
+
+About half of what is left is `Locator._read`, which asks each tensor eleven questions. Keeping the lists of sources saved about 3 ms of 27 with 3,400 tensors.
+
 ## What else was weighed
 
 | Option | Why not |
@@ -31,6 +44,16 @@ With 64 replicas a rank stored 1/64 of its bytes, but cloned, fetched and hashed
 ## Restores
 
 **A device takes loans.** The worker checks lent blocks into 32 MiB of its own, which is page-locked as the agent's window is. It declines if less than 2 GiB is free, since all ranks of a host take such a window. The reading and the transfer still take turns.
+
+**From memory, that has yet to show a clear gain.** These are ms for 410 MB a rank on three busy cores, with the writes to the device left out. Each is one median of three.
+
+| | One rank | Three ranks |
+|---|---|---|
+| No loans | 287, 428, 347 | 474, 481 |
+| Loans, with each block read aside and then copied to the window | 359 | 484 |
+| Loans, with each block read and checked in the window, as now | 401, 484 | 422 |
+
+With the CPU standing in for the device's copy, `device_restore.py` fell from 1.8 to 1.3 GB/s with the first kind of loan, since the agent no longer works beside a lone worker. The agent's CPU time halves, which should count where eight ranks share it. Loans also bring a device the direct reads from a folder, which were not timed.
 
 **The arena is touched after the restore has returned.** [It was once touched beside the restore](buffers-and-free-memory.md), which got jobs killed, since arrays with no pages looked free. It still begins only when they are filled. The first save finishes the work before its `stall_limit` counts, or a large state that is saved at once would fail where it used to wait.
 The pages are locked by that save too. A program often captures a CUDA graph just after its restore, and a lock on another thread could spoil that.

@@ -108,6 +108,21 @@ class Copies:
         return found if _is_done(kernels.hash_boxes(*self._arguments, deadline, found.ctypes.data)) else None
 
 
+class IntoWindow(Copies):
+    """One range of addresses, into memory that nobody uses unless all blocks are intact. So a file is read in place."""
+
+    def __init__(self, start: int, size: int, window: int) -> None:
+        super().__init__(np.array([[start, window, 1, size, 1, 1]]))
+        self._start, self._size, self._window = start, size, window
+
+    def run_from_file(self, segment: bytes, blocks: Ints, descriptor: int, places: Ints) -> bool:
+        (blocks := blocks.copy())[:, 1] -= self._start
+        if (blocks[:, 1] < 0).any() or (blocks[:, 1] + blocks[:, 2] > self._size).any():
+            return False
+        source = blocks.tobytes(), len(blocks), descriptor, places.tobytes()
+        return bool(kernels.copy_lent(None, 0, segment, *source, self._window))
+
+
 def copy_bytes(source: int, target: int, size: int) -> None:
     """For large runs this is a quarter quicker than NumPy or torch, whose stores go through the cache."""
     kernels.copy_boxes((c_int64 * 6)(source, target, 1, size, 1, 1), 1, 1, math.inf)

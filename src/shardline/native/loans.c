@@ -23,23 +23,26 @@ static int copy_if_intact(const int64_t *table, int dimensions, const void *segm
     uint64_t found;
     checksum_listed(segment, &block->number, 0, 1, bytes, &found);
     if (found != checksum) return 0;
+    if (!table) return 1;
     copy_range(table + block->first_row * (3 + 3 * dimensions), block->stop_row - block->first_row, dimensions, block->address,
                block->address + block->size, (int64_t)bytes);
     return 1;
 }
 
-/* Returns 0 at the first block that is unreadable or damaged, of which it copies nothing. */
+/* Returns 0 at the first block that is unreadable or damaged, of which it copies nothing.
+   With no table, `scratch` is a window that begins at address 0, and each block is only read to its place there. */
 int copy_lent(const int64_t *table, int dimensions, const void *segment, const Block *block, int64_t count, int arena,
               const Place *place, uint8_t *scratch) {
     for (int64_t place_start = 0; count--; block++) {
+        uint8_t *bytes = table ? scratch : scratch + block->address;
         for (int64_t done = 0, size; done < block->size; done += size) {
             int64_t at = block->position + done;
             while (place_start + place->size <= at) place_start += place++->size;
             size = place_start + place->size - at;
-            size = pread(arena, scratch + done, size < block->size - done ? size : block->size - done, place->offset + at - place_start);
+            size = pread(arena, bytes + done, size < block->size - done ? size : block->size - done, place->offset + at - place_start);
             if (size <= 0) return 0;
         }
-        if (!copy_if_intact(table, dimensions, segment, block, scratch, block->checksum)) return 0;
+        if (!copy_if_intact(table, dimensions, segment, block, bytes, block->checksum)) return 0;
     }
     return 1;
 }

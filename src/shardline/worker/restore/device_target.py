@@ -9,7 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES
-from shardline.native.copy import Copies
+from shardline.native.copy import Copies, IntoWindow
 from shardline.plan.boxes import Ints
 from shardline.plan.restore.pieces import PieceFinder, Pieces, boxes_within
 from shardline.protocol.agent_api import BlocksReady, Placed
@@ -54,7 +54,7 @@ class OwnWindow:
             all(first <= each.start and each.stop <= first + EXTENT_BYTES for each in fill.ranges) and self._open()
         ):
             return None
-        if not borrow(Copies(np.array([[first, self.locks.pointer, 1, EXTENT_BYTES, 1, 1]])), _AllInOne(wanted)):
+        if not borrow(IntoWindow(first, EXTENT_BYTES, self.locks.pointer), _AllInOne(wanted)):
             return None
         return [Placed(each.start, each.stop, each.start - first) for each in fill.ranges]
 
