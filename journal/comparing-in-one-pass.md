@@ -41,7 +41,7 @@ To hash the own part while it is copied was not built. It would spare the agent 
 
 ## The result
 
-`python -m benchmarks.ratios --parts floors,dcp,stalls,turns` ran once for each state and commit, in turn, on a quiet EPYC with 32 cores. These are the slowest rank's ms: the median of three to five tries, and the worst. Before is 2eaae7c3, and after is ae43c670. The changes were not timed one by one there.
+`python -m benchmarks.ratios --parts floors,dcp,stalls,turns` ran once for each state and commit, in turn, on a quiet EPYC with 32 cores. These are the slowest rank's ms: the median of three to five tries, and the worst. Before is 2eaae7c3, and after is ae43c670. The changes were not timed one by one there. At ae43c670 a save under DDP also staged only parts, which [was taken back](declaring-ddp-s-replicas.md).
 
 | | HSDP, 4x4: before | after | DDP, 8 ranks: before | after | FSDP, 16 ranks: before | after |
 |---|--:|--:|--:|--:|--:|--:|

@@ -11,28 +11,22 @@ The wrapper says which ranks hold a parameter, but not which ranks *save* it. A 
 | The first rank stages all, and the others only hash | One host would upload everything, and a state on another rank alone would still fail. |
 | Learn from the leader's plan of the first save | The first arena would be whole after a resume too. A later change would still lose a save. |
 | Agree on objects at the restore | Ranks may have the same optimizer with different moments, as a sharded Muon has. |
-| **Agree once on names, and keep to it with stand-ins** | |
+| Agree once on names, and let a rank that leaves one out still stage its part, as a *stand-in* | It was built, and was wrong. See below. |
+| Announce each call, and copy the rest if some rank has not answered when the part is copied | It is sound, but a call with `overlap` is too short for an answer. |
+| **Agree once on names, and only for snapshots** | |
 
-Only the last was built.
+**Offers.** When a rank first has such tensors in a snapshot, it adds one to a counter in the process group's store, under a digest of the store, the launch, and their names, types and shapes. It declares them once the counter has reached the size of the group.
+Until then it stages them whole, which is always right, since the planner uses the holders that declare the fewest replicas. So ranks that have seen the count and ranks that have not may share a step. The parameters are one offer, and each optimizer's moments another.
 
-**Offers.** When a rank first meets such tensors, it adds one to a counter in the process group's store, under a digest of their names, types and shapes. It declares them once the counter has reached the size of the group.
-Until then it stages them whole, which is always right, since the planner uses the holders that declare the fewest replicas. The parameters are one offer, and each optimizer's moments another.
+A thread makes the offers and counts them, for a minute after each call. The first version waited up to a second in the call, which broke the promise that a save waits for no other process.
+So the first snapshot is whole. No other arena is reserved at that size, and the large one is replaced when it is next used.
 
-A thread makes the offers and counts them, for a minute after each call, so no save waits for the store or for another rank. A restore offers what it has filled, and `prepare` waits up to a second for the count.
-The first version also waited in the save that made an offer, which broke the promise that a save waits for no other process.
+**Why stand-ins failed.** An independent tester had rank 0 swap in its averaged weights and save them alone. The others stood in with their own weights, so the save failed and blamed rank 0's accelerator. With `compare_in_turns`, such a snapshot was held, and restored to a mix.
+No protocol can mend that afterwards, since rank 0 has staged only its part. It also failed if the others had dropped their wrapper, and names that changed left stand-ins for ever.
 
-Without that wait, a new run's first save stages its moments whole. No other arena is reserved at that size, and that one is replaced when it is next used. Ranks that have seen the count and ranks that have not may share a step.
-The counter's key has the launch's name and epoch, so no other Checkpointer counts an old offer.
+**What that costs.** A save stages whole copies, as it did, so a job that only saves gains nothing, and one that mixes saves with snapshots grows its arenas again. With declared saves, a commit had taken 997 ms in place of 1,418.
+If some ranks leave the model out of a later *snapshot*, the plan lacks a replica and that snapshot fails. Each rank then stops declaring.
 
-**Stand-ins.** A rank that has made an offer and later leaves the entry out still has the tensor. It stages its part, marked by a replica number beyond the last. The planner uses that only if another rank declares the same tensor.
-So nothing is saved that all ranks have left out. If the rank has also freed the tensor while others still save it, the save fails and names the missing replica.
-
-A name stays with the first tensor that was offered for it, and the digest has the wrapper's number. Without those, a restore into a second model made its tensors the stand-ins, and the next save failed as if replicas differed.
-
-We first found the tensor again by a weak reference. That would make `torch.utils.swap_tensors` refuse it, so it goes by its parameter, optimizer and key.
-
-**What stays whole.** Buffers, parameters that DDP ignores, names in `may_differ`, the moments of a `ZeroRedundancyOptimizer`, and tensors under 16 KiB, which the leader plans in bundles. So do the moments in a bare `optimizer.state_dict()`, which does not lead back to its optimizer.
-
-A restore sizes the first arena as if the offers will be accepted. If they are not, the first save allocates a larger one.
+**What stays whole in snapshots.** Buffers, parameters that DDP ignores, names in `may_differ`, the moments of a `ZeroRedundancyOptimizer`, and tensors under 16 KiB, which the leader plans in bundles. So do the moments in a bare `optimizer.state_dict()`, which does not lead back to its optimizer.
 
 [The comparison's page](comparing-in-one-pass.md) has the figures.

@@ -8,6 +8,6 @@
 | The helper of `tests/integration/save/test_copies.py` | It compared the workers' fingerprints. | It adds the agent's hash of the staged part first. The cases are the same. |
 | `assert_fails_for` there | Every reason had to suggest `may_differ`. | One with a majority must name the outvoted rank in its place. |
 | `test_tallies_that_do_not_cancel_cost_no_step_whose_copies_agree` | A hash that was not taken was 0. | It is `NOT_TAKEN`, since zeros hash to 0. |
-| `test_malformed_series_are_refused` | Replica 2 of 2 was no replica. | It is a stand-in, and is refused for being alone. Replica 4 of 2 is a new case. |
+| `tests/integration/torch/test_ddp_replicas.py` | Saves staged parts, and stand-ins served for ranks that left the model out. | Only snapshots stage parts. The first one that some ranks leave the model out of must fail, and the next must be exact. |
 
 No workload or seed of a fault test has changed.

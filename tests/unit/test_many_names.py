@@ -230,7 +230,6 @@ def one_box(replica=0):
         Series(1, 0, 0, one_box()),
         Series(0, -1, 0, one_box()),
         Series(0, 0, 2, one_box()),
-        Series(0, 0, 4, one_box()),
         Series(0, 0, 1, one_box(replica=1)),
         Series(0, 0, 0, layout_of([], 0)[0]),
     ],

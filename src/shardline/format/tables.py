@@ -12,7 +12,7 @@ import numpy as np
 
 from shardline.format.parsing import inflate, parse, require
 from shardline.limits import DIMENSIONS_MAX, MIB, SMALL_COPY_BYTES, WORLD_SIZE_MAX
-from shardline.plan.boxes import Ints, Table, Tensor, product
+from shardline.plan.boxes import Table, Tensor, product
 from shardline.plan.bundles import Bundle, BundledLayout, Contents
 from shardline.plan.layout import Holdings, Layout, sizes_of
 from shardline.plan.series import Series, take_series
@@ -129,20 +129,20 @@ def unpack_host_layouts(hosts: Iterable[bytes]) -> Iterator[BundledLayout]:
                 room -= len(plain := inflate(alike, max(room, 0)))
                 known_series[alike] = _unpack_series(plain, room)
                 room -= sum(column.nbytes for column in known_series[alike][0].boxes.columns())
-            layout, numbers, own_size = known_series[alike]
+            layout, replicas, own_size = known_series[alike]
             size += own_size
             is_in_place = (series[-1].position if series else 0) <= position <= len(boxes)
-            require(is_in_place and replica < numbers and size <= _LAYOUT_BYTES_MAX, "a series does not fit its host")
+            require(is_in_place and replica < replicas and size <= _LAYOUT_BYTES_MAX, "a series does not fit its host")
             series.append(Series(position, rank, replica, layout))
         yield BundledLayout(tensors, boxes, bundles, series)
 
 
 def _unpack_series(data: bytes, room: int) -> tuple[Layout, int, int]:
-    """Also return the fewest replica numbers that any of its boxes allows, and the size of them all."""
+    """Also return the fewest replicas that any of its boxes has, and the size of them all."""
     tensors, table = parse(_TENSORS_AND_TABLE, data)
     boxes = (layout := _checked(tensors, unpack_table(Holdings, table, room))).boxes
     require(0 < len(tensors) <= len(boxes) and not (boxes.rank | boxes.replica).any(), "a series is not well formed")
-    return layout, int(_replica_numbers(boxes).min()), int(sizes_of(boxes).sum())
+    return layout, int(boxes.replicas.min()), int(sizes_of(boxes).sum())
 
 
 def _unpack_contents(data: bytes) -> Contents:
@@ -154,11 +154,6 @@ def _unpack_contents(data: bytes) -> Contents:
     return contents
 
 
-def _replica_numbers(boxes: Holdings) -> Ints:
-    """A declared replica may be a stand-in."""
-    return np.where(boxes.replicas > 1, 2 * boxes.replicas, 1)
-
-
 def _checked(tensors: list[Tensor], boxes: Holdings) -> Layout:
     """Whether boxes fit their tensors is left to the planner, which can check all hosts' at once."""
     if len(boxes):
@@ -166,9 +161,7 @@ def _checked(tensors: list[Tensor], boxes: Holdings) -> Layout:
         require(lowest >= 0 and boxes.tensor.max() < len(tensors), "a box has a number out of range")
         require(boxes.rank.max() < WORLD_SIZE_MAX and boxes.replicas.max() < 1 << 31, "a box has too many holders")
         extents = boxes.hi - boxes.lo
-        require(
-            extents.min() > 0 and (boxes.replica < _replica_numbers(boxes)).all(), "a box is empty, or is no replica"
-        )
+        require(extents.min() > 0 and (boxes.replica < boxes.replicas).all(), "a box is empty, or is no replica")
         with np.errstate(over="ignore"):
             sizes = product(extents.astype(np.float64)) * np.maximum(boxes.itemsize, 1)
         require(sizes.max() <= _BOX_BYTES_MAX and sizes.sum() <= _LAYOUT_BYTES_MAX, "a box is larger than 2 TiB")

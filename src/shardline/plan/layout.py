@@ -25,7 +25,6 @@ class Holdings(Boxes):
     itemsize: Ints
     rank: Ints
     replica: Ints
-    """A stand-in has `replicas` added. It counts only if some other holder declares replicas of its tensor."""
     replicas: Ints
     may_differ: Ints
     """Not 0 if the job has said that one holder's whole copy will do. Such a box is neither compared nor cut."""

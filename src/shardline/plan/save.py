@@ -105,11 +105,11 @@ def plan_save(hosts: Iterable[Layout], joins: bool = False) -> SavePlan:
 def _agree_on_tensors(planned: PlannedRows) -> tuple[Layout, Mask]:
     """Leave one tensor for each name, in order of name. Also mark the boxes that are of that tensor."""
     tensors, boxes = planned.layout.tensors, planned.layout.boxes
-    names, (is_idle, is_listed) = list(map(attrgetter("name"), tensors)), _idle_stand_ins(planned)
-    order = sorted(np.flatnonzero(is_listed).tolist(), key=names.__getitem__)
+    names = list(map(attrgetter("name"), tensors))
+    order = sorted(range(len(names)), key=names.__getitem__)
     names = list(map(names.__getitem__, order))
     is_new = np.fromiter(map(ne, names, [None, *names]), np.bool_, len(names))
-    numbers, counted = np.zeros(len(tensors), np.int64), np.ones(len(tensors), np.bool_)
+    numbers, counted = np.empty(len(names), np.int64), np.ones(len(names), np.bool_)
     numbers[order] = np.cumsum(is_new) - 1
     agreed, namesakes = (np.array(order, np.int64)[each].tolist() for each in (is_new, ~is_new))
     lowest_ranks = _lowest_ranks_of_any_shape(planned) if namesakes else {}
@@ -124,21 +124,7 @@ def _agree_on_tensors(planned: PlannedRows) -> tuple[Layout, Mask]:
         # Beside a plain value, an empty list is one too, and is compared with it. Beside a tensor it holds no box.
         agreed[numbers[later]], counted[other] = kept, tensors[kept].dtype == VALUE
     layout = Layout(list(map(tensors.__getitem__, agreed)), replace(boxes, tensor=numbers[boxes.tensor]))
-    return layout, counted[boxes.tensor] & ~is_idle
-
-
-def _idle_stand_ins(planned: PlannedRows) -> tuple[Mask, Mask]:
-    """Mark the boxes of the stand-ins that no rank needs, and the tensors that are more than that."""
-    boxes, rows = planned.layout.boxes, planned.rows
-    is_needed, is_declared = np.zeros(len(planned.layout.tensors), np.bool_), boxes.replicas > 1
-    is_listed, declared = ~is_needed, boxes.replicas * is_declared
-    is_needed[boxes.tensor[rows.box[rows.replica < declared[rows.box]]]] = True
-    is_idle = is_declared & ~is_needed[boxes.tensor]
-    is_listed[boxes.tensor[is_idle]] = False
-    is_listed[boxes.tensor[~is_idle]] = True
-    if is_idle.any() and not is_listed.any():
-        raise InvalidInputError("Malformed data: a save has only stand-ins.")
-    return is_idle, is_listed
+    return layout, counted[boxes.tensor]
 
 
 def _lowest_ranks_of_any_shape(planned: PlannedRows) -> dict[int, int]:
@@ -197,7 +183,7 @@ class _Copies:
         group = self._group[rows.box[self._agreeing]]
         self._require_all_replicas(np.flatnonzero(np.bincount(group) < replicas))
         self._first_place = starts_of(replicas)
-        place = self._first_place[group] + rows.replica[self._agreeing] % replicas[group]
+        place = self._first_place[group] + rows.replica[self._agreeing]
         holders = np.bincount(place, minlength=replicas.sum())
         self._require_all_replicas(self._first_place.searchsorted(np.flatnonzero(holders == 0), "right") - 1)
         lowest, self._uploaders = self._choose_holders(place, holders)
@@ -247,7 +233,7 @@ class _Copies:
             held = self._rows[self._agreeing[self._group[self._rows.box[self._agreeing]] == short]]
             box = self._layout.boxes[held.box[:1]]
             tensor = self._layout.tensors[box.tensor[0]]
-            absent = min(set(range(len(held) + 1)) - set((held.replica % box.replicas[0]).tolist()))
+            absent = min(set(range(len(held) + 1)) - set(held.replica.tolist()))
             raise InvalidInputError(
                 f"No rank holds replica {absent} of the {box.replicas[0]} declared for {tensor.name!r} at offset "
                 f"{tuple(box.lo[0, : len(tensor.shape)].tolist())}. That box is held only by {name_ranks(held.rank)}."

@@ -7,10 +7,9 @@ ranks must still agree, so each of those saves a digest beside the buffer.
 
 import gc
 import hashlib
-import itertools
 from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import Any
-from weakref import WeakKeyDictionary
+from weakref import WeakSet
 
 import numpy as np
 import torch
@@ -24,9 +23,8 @@ from shardline.torch.tensors import Sharder, identity_of
 _DIGEST = f"{outline_key([])}-digest-in-its-DDP-group"
 """No restore misses an entry with the key of an outline."""
 
-_numbers = itertools.count()
-_wrappers: WeakKeyDictionary[DistributedDataParallel, int] = WeakKeyDictionary()
-"""All DDP wrappers, numbered, since neither `model.module` nor a `state_dict()` leads back to its wrapper."""
+_wrappers: WeakSet[DistributedDataParallel] = WeakSet()
+"""All DDP wrappers in the process, since neither `model.module` nor a `state_dict()` leads back to its wrapper."""
 
 
 class BroadcastBuffers:
@@ -68,15 +66,15 @@ def count_wrappers() -> int:
     return len(_wrappers)
 
 
-def parameters_kept_equal(group: dist.ProcessGroup | None) -> Iterator[tuple[torch.Tensor, dist.ProcessGroup, int]]:
-    """Yield each parameter that a wrapper keeps equal on several ranks of `group`, with its group and its number."""
+def parameters_kept_equal(group: dist.ProcessGroup | None) -> Iterator[tuple[torch.Tensor, dist.ProcessGroup]]:
+    """Yield each parameter that a wrapper keeps equal on several ranks of `group`, with the wrapper's own group."""
     ranks = dist.distributed_c10d._world.pg_group_ranks  # It lacks the groups that have been destroyed.
     members = ranks.get(group or dist.group.WORLD, {}).keys()  # type: ignore[arg-type]
-    for wrapper, number in list(_wrappers.items()):
+    for wrapper in list(_wrappers):
         own = getattr(wrapper, "process_group", None)  # A wrapper whose constructor raised may lack attributes.
         if own in ranks and own.size() > 1 and ranks[own].keys() <= members and hasattr(wrapper, "reducer"):
             ignored = wrapper.parameters_to_ignore
-            yield from ((each, own, number) for name, each in wrapper.module.named_parameters() if name not in ignored)
+            yield from ((each, own) for name, each in wrapper.module.named_parameters() if name not in ignored)
 
 
 def _leads_part_of(group: dist.ProcessGroup | None, wrapper: DistributedDataParallel) -> bool:
@@ -113,9 +111,7 @@ def _broadcast_by(wrapper: DistributedDataParallel) -> set[object]:
 
 
 def _note_wrappers(objects: Iterable[Any]) -> None:
-    for each in objects:
-        if issubclass(type(each), DistributedDataParallel) and each not in _wrappers:
-            _wrappers[each] = next(_numbers)
+    _wrappers.update(each for each in objects if issubclass(type(each), DistributedDataParallel))
 
 
 def _with_subclasses(kind: Any) -> list[type]:

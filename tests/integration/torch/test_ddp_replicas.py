@@ -1,4 +1,4 @@
-"""Under DistributedDataParallel a rank stages only its part of the model, whatever the other ranks' states have."""
+"""Under DistributedDataParallel a snapshot stages only a rank's part of the model, if all ranks have that."""
 
 import secrets
 import threading
@@ -38,7 +38,8 @@ def tensors_of(state):
 
 
 def assert_restores(ckpt, state, **options):
-    assert ckpt.restore(other := new_state(**options)) is not None
+    other = new_state(**options)
+    assert ckpt.restore(other, "held") is not None
     assert all(torch.equal(*pair) for pair in zip(tensors_of(state), tensors_of(other), strict=True))
 
 
@@ -47,90 +48,77 @@ def staged_weights(ckpt):
     return max(slot._arena.capacity for slot in ckpt._stager._slots if slot._arena) // WEIGHT_BYTES
 
 
-def until_agreed(ckpt):
-    ckpt._replicas._offers.wait(PATIENCE)
-    assert not ckpt._replicas._offers.open
+def hold(ckpt, step, state, agrees=True):
+    outcome = ckpt.snapshot(step, state).wait(PATIENCE)
+    if agrees:
+        ckpt._replicas._offers._counting.join(PATIENCE)
+    return outcome.status, outcome.reason
 
 
-def commit_and_resume(store, run):
-    replicas.PREPARE_SECONDS, staged = PATIENCE, []
-    for start in "new", "resumed", "prepared":
-        with Checkpointer(store, run if start != "prepared" else f"{run}-prepared") as ckpt:
-            step = ckpt.restore(state := new_state()) or 0
+def snapshot_and_flip_a_bit(store, run):
+    with Checkpointer(store, run, host=f"{run}-{dist.get_rank()}") as ckpt:
+        ckpt.restore(state := new_state())
+        for step in range(1, 6):
             train(state)
-            ckpt.prepare(state) if start == "prepared" else until_agreed(ckpt)
-            for later in range(step + 1, step + (5 if start == "new" else 2)):
-                assert ckpt.snapshot(later, state).wait(PATIENCE).status == "held"
-                until_agreed(ckpt)
-            staged.append(staged_weights(ckpt))
-            ckpt.commit(later + 1, state)
-            assert_restores(ckpt, state)
+            assert hold(ckpt, step, state)[0] == "held"
+        staged = staged_weights(ckpt)
+        assert_restores(ckpt, state)
     with Checkpointer(store, run, host=f"{run}-{dist.get_rank()}") as ckpt:
         ckpt.restore(state)
+        assert hold(ckpt, 6, state)[0] == "held"
         if dist.get_rank() == 1:
             state["model"].module[2].weight.data.view(torch.int32)[100, 7] ^= 1 << 20
-        outcome = ckpt.save(20, state).wait(PATIENCE)
-        return staged, outcome.status, outcome.reason
+        return staged, *hold(ckpt, 7, state)
 
 
 def test_each_rank_stages_its_share_and_a_flipped_bit_is_blamed_on_its_rank(healthy):
-    for staged, status, reason in on_ranks(healthy, RANKS, commit_and_resume, run := secrets.token_hex(8)):
-        assert staged == [3, 3, 3]  # of the nine that it holds
+    for staged, status, reason in on_ranks(healthy, RANKS, snapshot_and_flip_a_bit, run := secrets.token_hex(8)):
+        assert staged == 3  # of the nine that it holds
         assert status == "failed" and f"outvote rank 1 on host '{run}-1'" in reason
 
 
-def leave_entries_out(store, run, at_first):
-    state, names = new_state(), []
-    with Checkpointer(store, run) as ckpt:
-        holders = [*[range(RANKS)] * 2 * (not at_first), [0], [2], [1, 2], range(RANKS)]
-        for step, ranks in enumerate(holders):
-            train(state)
-            own = {"step": step} | (state if dist.get_rank() in ranks else {})
-            assert (outcome := ckpt.save(step, own, overlap=step % 2 == 1).wait(PATIENCE)).status == "committed", (
-                outcome
-            )
-            if len(ranks) == RANKS and not at_first:
-                until_agreed(ckpt)
-            assert ckpt.restore(other := new_state() | {"step": 0}) == step
-            assert all(torch.equal(*pair) for pair in zip(tensors_of(state), tensors_of(other), strict=True))
-        # No stand-in may count if all ranks leave an entry out, or if one has another tensor under its name.
-        ckpt.commit(10, {"step": 10})
-        names.append([*ckpt.describe().tensors])
-        other = {"model": {"0.weight": torch.ones(WIDTH, WIDTH), "1.weight": torch.ones(3)}}
-        ckpt.commit(11, {"step": 11} | (other if dist.get_rank() == 1 else {}))
-        names.append(sorted(ckpt.describe().tensors))
-    return names
-
-
-def test_some_ranks_may_leave_the_model_out_from_the_start_or_later(healthy):
-    for at_first in True, False:
-        for none, others in on_ranks(healthy, RANKS, leave_entries_out, secrets.token_hex(8), at_first):
-            assert [name for name in none if name != "step"] == []
-            assert [name for name in others if name != "step"] == ["model.0.weight", "model.1.weight"]
-
-
-def commit_beside_a_silent_store(store, run):
-    """Rank 1's offers arrive, but it never hears of the others'. So it stages all, and they stage their parts."""
+def leave_the_model_out(store, run):
     train(state := new_state())
-    real, replicas.PREPARE_SECONDS, staged = replicas.store_of, PATIENCE, []
-    replicas.store_of = lambda _: SimpleNamespace(add=lambda *_: threading.Event().wait())
-    with Checkpointer(store, run) as ckpt:
-        ckpt.commit(1, state)
-        staged.append(staged_weights(ckpt))
+    alone = {"a": 1} | (state if dist.get_rank() == 0 else {})
+    with Checkpointer(store, f"{run}-alone") as ckpt:
+        ckpt.restore(state)
+        assert [hold(ckpt, step, alone, agrees=False)[0] for step in (1, 2, 3)] == ["held"] * 3
         assert_restores(ckpt, state)
-    is_deaf = dist.get_rank() == 1
-    replicas.store_of = lambda group: SimpleNamespace(add=lambda *each: real(group).add(*each) * (not is_deaf))
-    replicas.PREPARE_SECONDS *= not is_deaf
-    with Checkpointer(store, f"{run}-mixed") as ckpt:
-        ckpt.prepare(state)
-        ckpt.commit(1, state)
-        staged.append(staged_weights(ckpt))
-        assert_restores(ckpt, state)
+    with Checkpointer(store, run, compare_in_turns=True) as ckpt:
+        assert [hold(ckpt, step, state)[0] for step in (1, 2)] == ["held"] * 2
+        for each in state["model"].parameters() if dist.get_rank() == 0 else ():
+            each.data += 1  # as when it swaps in an average of the weights
+        ckpt.commit(3, alone)
+        assert [hold(ckpt, step, alone, agrees=False)[0] for step in (4, 5)] == ["failed", "held"]
+        other = new_state()
+        assert ckpt.restore(other, "held") == 5
+        pairs = zip(state["model"].parameters(), other["model"].parameters(), strict=True)
+        assert all(torch.equal(own + (dist.get_rank() > 0), restored) for own, restored in pairs)
+
+
+def test_some_ranks_may_leave_the_model_out_and_no_step_mixes_theirs_in(healthy):
+    on_ranks(healthy, RANKS, leave_the_model_out, secrets.token_hex(8))
+
+
+def snapshot_beside_a_silent_store(store, run):
+    """At first nobody gets an answer. Then rank 1's offers arrive, but it never hears of the others'."""
+    train(state := new_state())
+    real, staged, is_deaf = replicas.store_of, [], dist.get_rank() == 1
+
+    def add(key, count):
+        return min(real(dist.group.WORLD).add(key, count), 1 if is_deaf else RANKS)
+
+    for number, adding in enumerate([lambda *_: threading.Event().wait(), add]):
+        replicas.store_of = lambda _, adding=adding: SimpleNamespace(add=adding)
+        with Checkpointer(store, f"{run}-{number}") as ckpt:
+            assert {hold(ckpt, step, state, number and not is_deaf)[0] for step in range(1, 6)} == {"held"}
+            staged.append(staged_weights(ckpt))
+            assert_restores(ckpt, state)
     return staged
 
 
 def test_a_rank_that_hears_nothing_from_the_process_group_s_store_stages_whole_copies(healthy):
-    assert on_ranks(healthy, RANKS, commit_beside_a_silent_store, secrets.token_hex(8)) == [[9, 3], [9, 9], [9, 3]]
+    assert on_ranks(healthy, RANKS, snapshot_beside_a_silent_store, secrets.token_hex(8)) == [[9, 3], [9, 9], [9, 3]]
 
 
 def zero(parameters):
@@ -145,17 +133,17 @@ def save_what_is_no_replica(store, run):
     for kind in zero, by_hand:
         train(state := new_state(kind))
         with Checkpointer(store, f"{run}-{kind.__name__}") as ckpt:
-            ckpt.commit(1, state)
-            moments = [each for each in ckpt.describe().tensors if each.endswith("weight.exp_avg")]
+            assert {hold(ckpt, step, state, agrees=kind is zero)[0] for step in (1, 2)} == {"held"}
+            moments = [each for each in ckpt.describe("held").tensors if each.endswith("weight.exp_avg")]
             assert len(moments) == RANKS
             if kind is zero:
                 assert_restores(ckpt, state, kind=kind)
     train(state := new_state(ignored=["1.weight"]))
     with Checkpointer(store, f"{run}-ignored") as ckpt:
-        reason = (outcome := ckpt.save(1, state).wait(PATIENCE)).reason
-        assert outcome.status == "failed"
+        status, reason = hold(ckpt, 1, state)
+        assert status == "failed"
     with Checkpointer(store, run, may_differ=["*1.weight*"]) as ckpt:
-        ckpt.commit(1, state)
+        assert {hold(ckpt, step, state)[0] for step in (1, 2)} == {"held"}
     return reason
 
 

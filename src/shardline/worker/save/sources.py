@@ -57,7 +57,9 @@ class LocatedState(dict[str, Any]):
         self.sources, self.scalars = sources, scalars
         self.may_change = frozenset[str]()
         """The names of the arrays that an overlapped save must copy before it returns."""
+        self.before_snapshot: Callable[[LocatedState], None] | None = None
+        """Makes the changes to this state that only a snapshot may have."""
         self.may_shrink = False
-        """Whether the next save is likely to stage far less, so that no arena should be kept at this size."""
+        """Whether the next snapshot is likely to stage far less, so that no arena should be kept at this size."""
         self.wait_for_values: Callable[[float], bool] | None = None
         """If a device has yet to fill memory in the plain values, returns whether it has done so by the deadline."""
