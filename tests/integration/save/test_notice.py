@@ -76,9 +76,10 @@ def test_a_worker_dies_of_sigterm_once_its_snapshot_is_committed(cluster, upload
     with job(cluster, how=how) as (worker,):
         if how != "signals a thread":
             worker.terminate()
-        assert_alive_for_a_while(worker)
+        eventually(lambda: cluster.status().saves, AT_ONCE)  # a job that hangs gets its commit after 30 s
         if how != "has the GIL":
-            tell_to_exit(worker, 0)  # The program has stopped, so it never reads this.
+            tell_to_exit(worker, 7)  # The program has stopped, so it never reads this.
+        assert_alive_for_a_while(worker)
         worker.terminate()  # Slurm and torchrun may both send it.
         assert_alive_for_a_while(worker)
         uploads_held.close()
