@@ -1,3 +1,50 @@
 # Outliving the scheduler's notice
 
-Being measured.
+## The problem
+
+An independent tester evicted a pod whose first process was torchrun. The workers died of SIGTERM, torchrun exited a second later, and the kernel killed the agent with the namespace.
+Step 32 was held and the commit needed 4 s, but the next pod waited a minute and resumed from step 3. Only the worker's own process keeps torchrun alive, so without a wrapper the worker must wait.
+
+## The worker
+
+| Option | Verdict |
+|---|---|
+| A handler in Python | Not built. It never runs while the main thread is in a collective. Lightning would also find it with `getsignal`, and call it. |
+| A C handler that wakes a Python thread | Not built. It needs the GIL. The program would also train on, and could crash or exit with another status meanwhile. |
+| `execve` of a small waiter, from the handler | Not built. It frees the accelerator at once, but closes the sockets. A rank whose signal comes a moment later then crashes, and takes its pod along. |
+| **A C handler that does not return** | Chosen. It sends one packet, polls until the agent hangs up, and raises the signal again. Peers block in their collective, as if this rank were slow. |
+
+The agent removes the worker as if it had died, so the leader needs no new request: a rank has left, and the newest snapshot is rescued. That also serves hosts that get no signal.
+An overlapped copy that is under way at the signal is not counted, as in a crash.
+
+The agent then drains as it does for its own SIGTERM. Both ways go through `HostLaunch.set_draining` and wait on `may_yet_commit`. A write to the local disk would begin in the first, and so serve workers, sidecars and `shardline run` alike.
+
+## An elastic restart
+
+torchrun sends the same signal when it is evicted and when it restarts its workers, and nothing that a worker can see tells the two apart. To hold always would put the commit before the workers' start, and not beside it.
+
+So the leader notes what came first: a rank that left with notice, or one that died or whose host fell silent. After a failure, a worker whose launcher has `--max-restarts` goes at once. With no restarts it is held, since its pod is about to end.
+The first event decides for good. Otherwise a rank that crashed on another host would release those that are being evicted.
+
+**This is a guess, and it has two costs.** A job with restarts that is evicted just after a crash is not held. And a restart for a host that joins follows no failure, so it waits for the commit. That costs at most the workers' start, since a default restore waits for the commit too. `shardline run` has neither cost.
+
+## `shardline run`
+
+It is a subreaper, so the agents that workers start become its children. It needs no store, token or option: after the command it sends them SIGTERM, and waits. An agent knows it as its parent, and tells workers not to wait.
+`posix_spawn` was tried first, and left glibc's two private signals ignored in the command.
+
+## Handlers that hang
+
+I had expected Lightning's and Transformers' handlers to need nothing, since both end in `close`. With signals 0.7 s apart, both deadlocked until torchrun killed them after 30 s. Lightning broadcasts inside its handler, and `enable_jit_checkpoint` makes ranks save different steps.
+They lost 8 of 8 and 15 of 15 steps. The leader's rule for a job that hangs comes after 30 s too, so `shardline run` alone would not have helped within a usual notice.
+
+So `shardline run` tells its agents of SIGTERM at once, and the two adapters do when their handlers act. Each newest snapshot is then committed, as during `close`. The price is back-to-back commits for a program that swallows the signal and goes on.
+Putting a C handler before any of Python's would cover all programs with less code. It was not built, since a program's handler is to be left alone.
+
+## The restart on other hosts
+
+With the step committed, the new agents still hailed the dead coordinator twice, for 1.5 s each. That alone was the whole allowance of 3 s. A joining job now hails once if the record says that all jobs are over, among them the one for which that coordinator was started.
+The first version let any launch do so, and hosts of an ended job that could not reach each other then deposed each other without a pause. The simulator found that.
+
+## Measurements
+
