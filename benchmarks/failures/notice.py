@@ -179,8 +179,10 @@ def main() -> None:
     options = parser.parse_args()
     enter_own_namespaces()
     network = Network(dict.fromkeys(_HOSTS) | {"bucket": options.mbit}, 9000, "bfifo limit 1000000")
-    Path("/run/hosts").write_text("127.0.0.1 localhost\n" + "".join(f"{a} {n}\n" for n, a in network.addresses.items()))
-    subprocess.run(["mount", "--bind", "/run/hosts", "/etc/hosts"], check=True)
+    hosts = "127.0.0.1 localhost\n" + "".join(f"{address} {name}\n" for name, address in network.addresses.items())
+    for name, text in ("hosts", hosts), ("nsswitch.conf", "hosts: files\n"):  # torchrun would wait 5 s for a DNS server
+        Path("/run", name).write_text(text)
+        subprocess.run(["mount", "--bind", f"/run/{name}", f"/etc/{name}"], check=True)
     os.environ.update(GLOO_SOCKET_IFNAME="wire", OMP_NUM_THREADS="1", TORCH_DISABLE_SHARE_RDZV_TCP_STORE="1")
     for host in _HOSTS:
         network.unplug(host)
