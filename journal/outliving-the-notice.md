@@ -48,3 +48,35 @@ The first version let any launch do so, and hosts of an ended job that could not
 
 ## Measurements
 
+`python -m benchmarks.failures.notice` runs two pods of two ranks, each with its own network, processes and `/dev/shm`. The state is 100 MB, and a step takes 0.5 s. The bucket's link needs 4.0 s for it.
+**These are single runs on three cores of a busy machine,** so the manual quotes none. A restart's time runs from the Checkpointer's constructor. Its target is 1.5 downloads and 3 s: 9 s in the bucket, and about 3.1 s in the folder.
+
+| Ending | Steps redone: folder, bucket | Restart on other hosts, in s |
+|---|---|---|
+| Both pods get SIGTERM, 0.7 s apart, under 09a6c82a | not measured, 9 of 9 | 66.0 in the bucket |
+| The same now | 0, 0 | 2.98, 7.07 |
+| Only the coordinator's pod gets it | 0, 0 | 2.81, 6.60 |
+| Only the other pod gets it, with two hails | not measured, 0 | 9.11 in the bucket |
+| Every process gets it | 0, 0 | 2.87, 7.02 |
+| A worker is killed under `shardline run` | 0, 0 | 3.03, 6.67 |
+| SIGTERM with a sidecar | 0, not measured | 3.09 in the folder |
+| SIGTERM under `shardline run`, with a commit of 122 s | not measured, 0 | 127.5, of which the link needs 121 |
+
+With two hails the second and third rows took 9.3 s in the bucket, and a restart after a finished job 8.5 s. The folder's figures leave no margin: 1.5 s is the hail, and most of the rest is the agent's start.
+Two more runs of 09a6c82a, beside a suite of tests on the same cores, lost nothing: torchrun took 6 to 7 s to exit there, which outlasted the commit.
+
+| torchrun restarts, with the bucket, in s | 09a6c82a | Now |
+|---|---|---|
+| After a crash, one pod | 10.45, 10.70, 10.29 | 9.78, 9.79, 11.10 |
+| After a crash, two pods | 9.03 | 8.50 |
+| For a pod that joins | 14.77 | **17.80**, which misses the target of 1 s more |
+
+The first row includes 5 s in which torchrun waits for a DNS server, which the benchmark has since removed.
+
+| Trainer, with 10 MB and SIGTERM 0.7 s apart | Steps redone |
+|---|---|
+| Transformers | 0 |
+| ... with `enable_jit_checkpoint`, before and after its adapter asked for the commit | 15, then 1 |
+| Lightning, likewise | 8, then 0 |
+
+Where such a handler hangs, the scheduler kills the agents while the job may still take snapshots. So the restart has its step, but first waits a minute for those hosts.
