@@ -99,7 +99,7 @@ class Arrivals:
         """The record names a dead job's snapshot only once all its hosts are silent, and only if they told of it."""
         if not (offer.purpose == "copy" and arrivals.becomes_latest(run, offer)):
             return
-        watched = {token: each.missing for token, each in self._launches(run.name).items()}
+        watched = self._launches(run.name)
         for token, newest in snapshots_beyond(run, watched, offer.checkpoint.step - 1):
             arrivals.require_not_ended_by(run, token, newest, offer.checkpoint.step)
         for token in may_hide_a_save(run, watched, clock.now()):

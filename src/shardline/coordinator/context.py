@@ -1,10 +1,9 @@
 """What all launches under one leader share."""
 
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping, Set
+from collections.abc import Callable, Collection, Mapping, Set
 from dataclasses import dataclass, field
 
-from shardline.coordinator.launch.patience import Silence
 from shardline.coordinator.launch.warm import WarmLookup
 from shardline.coordinator.manifests import ManifestStore
 from shardline.coordinator.records.interface import RunRecords
@@ -46,8 +45,10 @@ class LeaderContext:
         """By run, the tokens of the launches that had not ended as the term began, while their hosts may find it."""
         self.steps_being_kept: dict[object, tuple[str, int]] = {}
         """The run and step of each `keep` that is decided, but is not stored yet."""
-        self.silences: dict[LaunchId, Silence] = {}
-        """They are kept here since the leader drops all else that it knows of a launch whose hosts have vanished."""
+        self.silences: dict[LaunchId, dict[int, float]] = {}
+        """See `Census.silences`. The leader drops all else that it knows of a launch whose hosts have vanished."""
+        self.agents_in_touch: Callable[[str], Mapping[str, int]] = lambda _: {}
+        """Gives the addresses of a run's agents that call, each with the roster of the launch for which it does."""
         self.background = background
         self.warm_lookup = WarmLookup(client.as_job(), background)
         self.recent_traces = RecentTraces()

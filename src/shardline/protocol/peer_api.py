@@ -11,6 +11,7 @@ from shardline.format.records import Natural, SaveId
 from shardline.format.segments import Address, RandomId
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.plan.restore.fetches import BlockRun
+from shardline.protocol.census import Holding
 from shardline.protocol.coordinator_api import Fingerprints, HostSave, LaunchId, RestoreId, Seconds, SnapshotStatus
 from shardline.protocol.messages import Message
 from shardline.protocol.restore_api import Placement
@@ -136,17 +137,18 @@ class Asker(msgspec.Struct, frozen=True):
     leader: int
 
 
-class HasWork(Message):
-    """Does this host have a part of a save or a snapshot of that launch? Answered by `Work`.
+class AskHolding(Message):
+    """A census of a host that does not call the leader. Answered by `Told`.
 
-    The leader asks this of hosts that do not call it. It is all that the launch's `roster_token` may ask.
+    It is all that the `roster_token` of one of the run's launches may ask.
     """
 
     launch: LaunchId
     asker: Asker | None = None
 
 
-class Work(Message):
-    has_work: bool = False
-    agent: int = 0
-    """As in the `HostStatus` of that launch."""
+class Told(Message):
+    holding: Holding = Holding()
+    host: str = ""
+    folder: int | None = None
+    """The agent's `LaunchMember.memory_folder`, if nothing of that launch is in this agent or in its folders."""

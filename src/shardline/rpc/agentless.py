@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 from shardline.errors import NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import IMPORT, Checkpoint, check_run_name
 from shardline.limits import LOST_HOST_SECONDS
+from shardline.protocol.census import Holding
 from shardline.protocol.coordinator_api import (
     HostStatus,
     HostStatusReply,
@@ -50,6 +51,7 @@ class AgentlessLaunch:
         """As in `Watch`."""
         self._leader = leader
         self._view: LaunchView | None = None
+        self._answered_at = 0.0
 
     async def exchange(self) -> LaunchView:
         status_reply = await self._leader.call(self.news, HostStatusReply)
@@ -61,10 +63,12 @@ class AgentlessLaunch:
                 member.epoch = status_reply.epoch
         self.unknown_layouts, old = status_reply.unknown_layouts, self._view
         watch = Watch(self.news.launch, old.session if old else 0, old.version if old else 0, _HOLD_SECONDS, True)
-        watch.uploaded = self.uploaded
-        self._view = view = (await self._leader.call(watch, Watched, _HOLD_SECONDS)).view or old
-        assert view is not None
-        return view
+        watch.uploaded, watch.last_answered_at = self.uploaded, self._answered_at
+        watch.holding = Holding(tuple(range(len(self._members))), remembers=True) if old and old.summons else None
+        watched = await self._leader.call(watch, Watched, _HOLD_SECONDS)
+        self._view, self._answered_at = watched.view or old, watched.answered_at
+        assert self._view is not None
+        return self._view
 
     def nodes(self) -> NodeSet:
         return self._view.nodes if self._view else NodeSet({}, 0)

@@ -1,8 +1,8 @@
 """An import or a copy that becomes the latest step ends what other launches have staged, so it must be beyond that."""
 
 from collections.abc import Callable, Iterator, Mapping
+from typing import TYPE_CHECKING
 
-from shardline.coordinator.launch.missing import Missing
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
 from shardline.format.records import IMPORT, Run
@@ -10,19 +10,25 @@ from shardline.limits import LOST_HOST_SECONDS, SILENT_HOLDER_SECONDS
 from shardline.protocol.operator_api import Flushed
 from shardline.runtime import clock
 
-Watched = Mapping[str, Missing]
+if TYPE_CHECKING:
+    from shardline.coordinator.launch.saves import Saves
+
+Watched = Mapping[str, "Saves"]
 """By token, the launches of one run that this coordinator watches."""
 
 
 def snapshots_beyond(run: Run, watched: Watched, step: int) -> Iterator[tuple[str, int | None]]:
     """Yield each launch that may have a later snapshot which can commit, with that one's step if it is known."""
     for launch in (each for each in run.launches if each.takes_snapshots and not rules.is_void(run, each)):
-        if missing := watched.get(launch.token):
-            newest, is_unheard = missing.newest_unsaved_step(), missing.are_holders_unheard
+        if saves := watched.get(launch.token):
+            live = saves.ledger.live.values() if saves.intake.lacks_hosts else ()  # the others may complete one
+            steps = [each.attempt.step for each in live if each.is_sound]
+            steps += [left.step for left in [saves.unsaved()] if left and not left.reason and left.step is not None]
+            newest, is_unheard = max(steps, default=None), saves.intake.are_holders_unheard
         else:  # its coordinator is out of reach, or has gone with the job
             is_left = rules.may_return_with_a_snapshot(run, launch)
             newest = launch.unsaved.step if launch.unsaved and is_left else None
-            is_unheard = is_left or (launch.may_have_a_snapshot and rules.may_have_staged_work(run, launch))
+            is_unheard = rules.may_hold_a_snapshot(run, launch)
         if is_unheard if newest is None else newest > step:
             yield launch.token, newest
 
@@ -54,15 +60,17 @@ class ImportGuard:
             return Flushed(True)
         if waited_seconds > (SILENT_HOLDER_SECONDS if may_hold else LOST_HOST_SECONDS):
             raise RefusedError(_describe_unheard(run, unheard[0], step))
-        for missing in watched.values():
-            missing.summon_hosts(now)
+        for saves in watched.values():
+            saves.census.summon()
         return Flushed(False, reason=_describe_unheard(run, unheard[0], step))
 
     def awaits_hosts(self, run: Run, intent: rules.Intent, since: float, now: float) -> bool:
         """Whether hosts may yet tell a new leader of a snapshot."""
         watched = self._watched() if _is_guarded(intent) else {}
         at_stake = (each for each in run.launches if each.token in watched and each.takes_snapshots)
-        are_due = any(watched[each.token].awaits_hosts(now) and not rules.is_void(run, each) for each in at_stake)
+        are_due = any(
+            watched[each.token].intake.awaits_hosts(now) and not rules.is_void(run, each) for each in at_stake
+        )
         return are_due and now - since < SILENT_HOLDER_SECONDS
 
     def require_no_later_snapshot(self, run: Run, intent: rules.Intent, step: int) -> None:
@@ -77,8 +85,12 @@ class ImportGuard:
         for token, newest in snapshots_beyond(run, watched := self._watched(), first_step - 1):
             if newest is not None:
                 yield token, "snapshot", newest
-        for token, missing in watched.items():
-            yield from ((token, "save", step) for step in missing.staged_saves() if step >= first_step)
+        for token, saves in watched.items():
+            if rules.may_commit(run, saves.ledger.record) and not saves.membership.intent(()).is_import:
+                whole = (each.attempt for each in saves.ledger.live.values() if each.is_whole and each.is_sound)
+                yield from (
+                    (token, "save", each.step) for each in whole if not each.is_snapshot and each.step >= first_step
+                )
 
     def require_hosts_heard(self, run: Run, intent: rules.Intent, step: int) -> None:
         """The leader may have changed since the last `CheckImport`, which covers those of other coordinators."""

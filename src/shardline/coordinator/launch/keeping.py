@@ -27,7 +27,7 @@ def why_not_kept(launches: Launches, step: int) -> str:
             continue
         if saves.ledger.may_commit_a_snapshot_of(step):
             return f"launch {token!r} has made that step again, and holds a snapshot of it."
-        if saves.ledger.record.takes_snapshots and saves.missing.may_hide_work(clock.now()):
+        if saves.ledger.record.takes_snapshots and saves.intake.may_lack_work(clock.now()):
             return f"launch {token!r} may have made that step again, and its hosts have not said what they hold."
     return ""
 

@@ -10,7 +10,7 @@ from shardline.coordinator.launch.barrier import SaveBarrier
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.save import LeaderSave, StateOnLeader
 from shardline.coordinator.records import rules
-from shardline.format.records import Attempt, Launch, Run, SaveOutcome
+from shardline.format.records import Attempt, Launch, Run, SaveOutcome, Unsaved
 from shardline.protocol.coordinator_api import (
     CommitFailure,
     LaunchId,
@@ -29,6 +29,10 @@ class Ledger:
         self.live: dict[Attempt, LeaderSave] = {}
         self.endings: dict[Attempt, SaveOutcome] = {}
         self.commit_failure: CommitFailure | None = None
+        self.lost: Unsaved | None = None
+        """The newest snapshot that is known never to commit."""
+        self.is_loss_told = False
+        """Whether a restart has been warned of that."""
         self.is_accepted = False
         """Whether this leader has let a save or a snapshot of the launch go ahead."""
         self.meanwhile: Callable[[], Coroutine[Any, Any, None]] = lambda: asyncio.sleep(0)
@@ -74,11 +78,31 @@ class Ledger:
 
     def uncommitted_snapshots(self) -> list[LeaderSave]:
         record = self.record
-        later = (each for each in self.snapshots() if each.sequence > record.committed_sequence)
-        later = (each for each in later if each.sequence <= (record.adopted or each.sequence))
-        if 0 < record.adopted == record.continued:  # a newer launch holds a snapshot
-            later = (each for each in later if each.sequence == record.continued)
-        return [each for each in later if not (each.is_given_up or rules.why_undone(record, each.attempt))]
+        return [
+            each for each in self.snapshots() if not each.is_given_up and _is_due(record, each.attempt, each.sequence)
+        ]
+
+    def may_commit(self, attempt: Attempt, sequence: int) -> bool:
+        """Whether nothing has ended this save or snapshot, of which a host tells."""
+        record, save = self.record, self.live.get(attempt)
+        if attempt in self.endings or any(each.attempt == attempt for each in rules.outcomes(record)):
+            return False
+        is_lost = (
+            save.is_given_up or save.refusal
+            if save
+            else self.lost and sequence <= self.lost.sequence and record.is_drained
+        )
+        return not is_lost and (attempt.is_snapshot or not record.adopted) and _is_due(record, attempt, sequence)
+
+    def note_loss(self, lost: Unsaved) -> None:
+        self.lost = max(lost, self.lost or lost, key=lambda each: each.sequence)
+
+    def lost_snapshot(self) -> Unsaved | None:
+        """The launch's newest snapshot, if that can never commit, and nothing later has taken its place."""
+        later = max([self.record.committed_sequence, *(each.sequence for each in self.uncommitted_snapshots())])
+        return (
+            self.lost if self.lost and self.lost.sequence > later and not rules.is_void(self.run, self.record) else None
+        )
 
     def may_commit_a_snapshot_of(self, step: int) -> bool:
         partial = (each for each in self.live.values() if each.is_snapshot and each.state is StateOnLeader.COLLECTING)
@@ -124,3 +148,10 @@ class Ledger:
     def announce(self, outcome: SaveOutcome) -> None:
         if outcome not in self._news:
             self._news.append(outcome)
+
+
+def _is_due(record: Launch, attempt: Attempt, sequence: int) -> bool:
+    """Whether the record lets it commit. Once a newer launch holds a snapshot, only the one it has gone on from may."""
+    if 0 < record.adopted == record.continued != sequence or rules.why_undone(record, attempt):
+        return False
+    return record.committed_sequence < sequence <= (record.adopted or sequence)

@@ -1,15 +1,12 @@
 """Lends one launch's snapshots to restores, which read them from the hosts' memory.
 
-The run's record says which are lent, so a new leader keeps them too. The job comes before its readers: it lends them
-one snapshot besides those that it needs itself, and takes even that back if it would have no arena left for its next.
-It never takes one back while a launch that may adopt it is reading.
+A job keeps none for a reader, who must then read a later one. Only the one that a newer job goes on from stays.
 """
 
 import asyncio
-import contextlib
 import hashlib
 import math
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Sequence, Set
 
 from shardline.coordinator.launch.barrier import PartHolder
 from shardline.coordinator.launch.ledger import Ledger
@@ -22,7 +19,7 @@ from shardline.errors import UnavailableError
 from shardline.format.manifest import Manifest
 from shardline.format.records import HELD_SERIALS, Held
 from shardline.format.segments import Segment
-from shardline.limits import ARENAS, FALLBACK_SECONDS
+from shardline.limits import FALLBACK_SECONDS
 from shardline.plan.save import segment_starts
 from shardline.protocol.restore_api import Placement
 from shardline.runtime import clock
@@ -74,7 +71,6 @@ class Lending:
         self._ledger = ledger
         self._membership = membership
         self._planner = planner
-        self._offered: list[int] = []
         self._offered_since = -math.inf
         self._loan: Loan | None = None
         self._planning = asyncio.Lock()
@@ -98,41 +94,24 @@ class Lending:
             for part in barrier.parts.values()
         )
 
-    def being_read(self) -> list[LeaderSave]:
-        pinned = {each.sequence for each in rules.pinned_snapshots(self._ledger.run, self._ledger.record)}
-        return [each for each in self._ledger.snapshots() if each.sequence in pinned and each.is_sound]
-
-    @contextlib.contextmanager
-    def offering(self, snapshot: LeaderSave, since: float) -> Iterator[Held]:
-        """Keep the snapshot until the record has its pin. Its holders were summoned at the time `since`."""
+    def offer(self, snapshot: LeaderSave, since: float) -> Held:
+        """Its holders were summoned at the time `since`."""
         self._offered_since, self._loan = since, None
         record, digest, sequence = self._ledger.record, snapshot.barrier.plan_digest(), snapshot.sequence
         name = hashlib.blake2b(f"{record.roster} {sequence}".encode() + digest, digest_size=7).digest()
-        serial = HELD_SERIALS + int.from_bytes(name)
-        self._offered.append(sequence)
-        tried = snapshot.attempt.restores, snapshot.attempt.generation
-        try:
-            yield Held(serial, snapshot.attempt.step, record.world_size, record.epoch, sequence, digest, tried)
-        finally:
-            self._offered.remove(sequence)
+        serial, tried = HELD_SERIALS + int.from_bytes(name), (snapshot.attempt.restores, snapshot.attempt.generation)
+        return Held(serial, snapshot.attempt.step, record.world_size, record.epoch, sequence, digest, tried)
 
     def spare(self, needless: list[LeaderSave]) -> list[LeaderSave]:
-        """Return those of the snapshots that the job no longer needs which no restore gets to keep either."""
-        ledger, run, record = self._ledger, self._ledger.run, self._ledger.record
-        if self._loan and self._loan.snapshot.attempt not in ledger.live:
+        """Return those of the snapshots that the job no longer needs which no newer job may go on from either."""
+        if self._loan and self._loan.snapshot.attempt not in self._ledger.live:
             self._loan = None
-        if not needless:
-            return needless
-        adoptable = {each.sequence for each in rules.adoptable_snapshots(run, record)}
-        if record.continued > record.committed_sequence:
-            adoptable.add(record.continued)
-        needless = [each for each in needless if each.sequence not in adoptable or not each.is_sound]
-        wanted = {*self._offered, *(each.sequence for each in rules.pinned_snapshots(run, record))}
-        lent = [each for each in needless if each.sequence in wanted and each.is_sound and not each.stopping_agents]
-        lasting = (each for each in ledger.live.values() if each.outcome or not each.is_snapshot)
-        needed = [each for each in lasting if each not in needless]
-        has_room = len(needed) + 1 < ARENAS or bool(self._membership.departed)
-        return [each for each in needless if not (has_room and each in lent[-1:])]
+        record = self._ledger.record
+        adoptable = (
+            {each.sequence for each in rules.adoptable_snapshots(self._ledger.run, record)} if needless else set()
+        )
+        adoptable.add(record.continued if record.continued > record.committed_sequence else 0)
+        return [each for each in needless if each.sequence not in adoptable or not each.is_sound]
 
     async def loan(self, held: Held) -> Loan:
         """A new leader can make the manifest only once the hosts have sent their layouts again."""

@@ -1,16 +1,15 @@
-"""The clocks for the rule in timekeeper.py. Time counts against a snapshot only while the store is serving.
+"""The clocks of a wait for a snapshot. Time counts against one only while the store is serving.
 
 The store is serving a run while the run's last commit could be read, and somebody who could read it reaches the leader.
 At any other time giving up gains nothing. Nothing here does I/O, and the time is passed in.
 """
 
 import math
-from collections.abc import Callable, Hashable, Iterable
+from collections.abc import Hashable
 
 from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, RESCUE_PATIENCE_SECONDS
 
 _LAST_CHANCE_SECONDS = 3 * LOST_HOST_SECONDS
-_WITNESS_LOOK_SECONDS = 0.5
 _UPLOAD_STEPS = 16
 """An upload is measured in so few steps that tries which fill the same disks get equally far."""
 _UPLOAD_STEPS_MAX = 4 * _UPLOAD_STEPS
@@ -52,51 +51,6 @@ class Streak:
     def is_fitful(self) -> bool:
         """Whether it keeps breaking before it is long. That is one outage to whoever waits, and no progress."""
         return self._beginnings > 2
-
-
-class Flushing(Streak):
-    """One flush's wait for one launch."""
-
-    def __init__(self, now: float) -> None:
-        super().__init__()
-        self.began = self.asked_at = now
-        self.demanded = 0
-        """The sequence of the snapshot whose commit it asked for before it could choose its target."""
-        self.is_unanswered = False
-        """Whether the flush has gone on without knowing what the launch has staged. It must not report success then."""
-
-
-class Silence:
-    """For how long the store has served those who waited for a snapshot, while no holder of some part was heard.
-
-    All waits add to it, so neither a job that restarts in a loop nor a second reader begins it anew.
-    """
-
-    def __init__(self, now: float) -> None:
-        self.began = self._counted_until = now
-        self.seconds = 0.0
-        self.has_ended_a_wait = False
-
-    def add(self, streak: Streak, now: float) -> None:
-        """Count the time for which that wait has just been served, unless another wait has counted it."""
-        if seconds := min(streak.last_step, now - self._counted_until):
-            self.seconds, self._counted_until = self.seconds + seconds, now
-
-
-class Witnesses:
-    """The agents that have been in touch for so long that any other on their machines has had the time to call."""
-
-    def __init__(self) -> None:
-        self._since: dict[str, float] = {}
-        self._last_look = -math.inf
-
-    def look(self, in_touch: Callable[[], Iterable[str]], now: float) -> None:
-        if now - self._last_look >= _WITNESS_LOOK_SECONDS:
-            before = self._since if now - self._last_look <= CONTROL_SECONDS else {}
-            self._since, self._last_look = {each: before.get(each, now) for each in in_touch()}, now
-
-    def addresses(self) -> set[str]:
-        return {each for each, since in self._since.items() if self._last_look - since > LOST_HOST_SECONDS}
 
 
 class Patience:

@@ -12,8 +12,7 @@ from functools import partial
 from typing import NamedTuple
 
 from shardline.coordinator.context import LeaderContext
-from shardline.coordinator.launch.choice import Choice, Offer, Otherwise
-from shardline.coordinator.launch.rescue import Launches
+from shardline.coordinator.launch.rescue import Caller, Launches, Offer, Otherwise, Rescue
 from shardline.coordinator.launch.saves import Saves
 from shardline.coordinator.launch.snapshots import is_lost
 from shardline.coordinator.launch.succession import owed_snapshots
@@ -26,7 +25,7 @@ from shardline.plan.ranks import name_ranks
 from shardline.protocol.coordinator_api import HostStatus
 from shardline.runtime import clock
 
-_ROUNDS_MAX = 2
+_ROUNDS_MAX = 3
 """A restore that has lost this many snapshots takes a commit, which nothing can take from it."""
 
 
@@ -45,13 +44,14 @@ class Restores:
         self._context = context
         self._asked: dict[int, _Asked] = {}
         """By number, the restores that have no pin yet. The first host to ask for one decides what it means."""
-        self._choices: dict[int, Choice] = {}
+        self._choices: dict[int, Rescue] = {}
         """By number, for the restores that wait."""
         self._awaited: dict[int, Saves] = {}
         """By number, the running job for whose commit a restore waits before it chooses."""
         self._barred: dict[int, str] = {}
         """By number, why no choice may begin yet. Only the ranks' own timeout ends such a wait."""
         self._awaits_voters = False
+        self._why_apart = ""
 
     @property
     def is_waiting(self) -> bool:
@@ -63,7 +63,7 @@ class Restores:
             return reason
         for failure in filter(None, (each.ledger.commit_failure for each in self._awaited.values())):
             return f"The restore waits for the commit of a snapshot. {failure.outcome.reason}"
-        return next((each.rescue.hindrance for each in self._waiting() if each.rescue.hindrance), "")
+        return next((each.hindrance for each in self._waiting() if each.hindrance), "")
 
     def hear(self, host_status: HostStatus) -> None:
         for number, step in host_status.restores.items():
@@ -78,10 +78,10 @@ class Restores:
         did_await, self._awaits_voters = self._awaits_voters, bool(self._why_restores_wait())
         if did_await and not self._awaits_voters:
             self._asked = {}
-            self._saves.missing.summons += 1
+            self._saves.census.summon()
         if self._awaits_voters:
             for choice in self._waiting():  # so that they see the break
-                choice.look(clock.now())
+                choice.is_over(False, clock.now())
             return
         with contextlib.suppress(UnavailableError):
             while self._asked and await self._answer(min(self._asked)):
@@ -103,7 +103,7 @@ class Restores:
     def _unanswered(self) -> set[int]:
         return {*self._asked, *(pin.number for pin in self._tentative())}
 
-    def _waiting(self) -> list[Choice]:
+    def _waiting(self) -> list[Rescue]:
         return [self._choices[number] for number in sorted(self._unanswered() & self._choices.keys())]
 
     def _why_restores_wait(self) -> str:
@@ -183,11 +183,15 @@ class Restores:
         self._awaited.pop(number, None)
         if number not in self._choices:
             timeout = min((each.timeout for each in self._membership.members.values()), default=math.inf)
-            why_apart = await self._context.why_apart(step, timeout)
-            self._choices[number] = Choice(self._launches, self._saves, want, step, clock.now(), lost)
-            if why_apart:
-                self._choices[number].warn(why_apart)
-        return self._choices[number].look(clock.now())
+            self._why_apart = await self._context.why_apart(step, timeout)
+            self._choices[number] = Rescue(self._launches, Caller(self._saves, step, want == "held"), clock.now())
+        rescue, now = self._choices[number], clock.now()
+        if rescue.is_over(self._membership.reaches_the_store(now), now):
+            return Otherwise.COMMIT
+        # If its commit failed and there were no other, the state would be overwritten with nothing to put back.
+        return (
+            rescue.offer() if want == "held" or (want == "early" and self._ledger.run.checkpoints) else Otherwise.WAIT
+        )
 
     def _own_job_to_await(self, want: Want, step: int | None) -> Saves | None:
         is_rollback = want != "held" and step is None and not self._ledger.commit_failure
@@ -196,7 +200,7 @@ class Restores:
     def _lender_to_await(self, lost: Held, want: Want) -> Saves | None:
         """A reader must not go back behind a snapshot that a running job has taken from it.
 
-        The job has an arena to spare once its upload ends. If the reader loses that one too, the job commits for it.
+        So the job commits for a reader that keeps losing.
         """
         now = clock.now()
         for saves in (each for each in self._launches().values() if each.ledger.record.epoch == lost.epoch):
@@ -209,7 +213,7 @@ class Restores:
             ):
                 return None
             if want == "held":
-                return saves if record.open and record.open.sequence < lost.sequence else None
+                return None
             if not saves.schedule.is_requested:
                 saves.schedule.request(lost.sequence, False, now)
             return saves
@@ -218,14 +222,15 @@ class Restores:
     async def _record(
         self, number: int, found: Offer | Otherwise, rule: Callable[[Held | None, str, Run], None]
     ) -> None:
-        warning = self._choices[number].warning if number in self._choices else ""
-        with contextlib.ExitStack() as stack:
-            held = (
-                stack.enter_context(found.lender.lending.offering(found.snapshot, found.since))
-                if isinstance(found, Offer)
-                else None
-            )
-            await self._ledger.update(partial(rule, held, warning), caller_repeats=True)
+        rescue = self._choices.get(number)
+        held = found.lender.lending.offer(found.snapshot, found.since) if isinstance(found, Offer) else None
+
+        def record(run: Run) -> None:
+            rule(held, (rescue.warning or self._why_apart) if rescue else "", run)
+            if rescue:
+                rescue.record(run)
+
+        await self._ledger.update(record, caller_repeats=True)
 
     def _verdict_of_ranks(self, pin: Pin) -> str | None:
         """Return "" once all ranks have their bytes, or why all must raise. Return None while some still read."""

@@ -5,7 +5,7 @@ The leader asks on demand, since most saves are never restored.
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 import numpy as np
 
@@ -31,7 +31,7 @@ class _Poll:
         background: TaskScope,
         save: SaveId,
         keepers: Sequence[tuple[str, int]],
-        in_touch: set[str],
+        in_touch: Collection[str],
     ) -> None:
         self.addresses = [address for address, _ in keepers]
         self.stops = np.cumsum([count for _, count in keepers])
@@ -57,13 +57,15 @@ class WarmLookup:
         self._background = background
         self._polls: dict[SaveId, _Poll] = {}
 
-    def begin_asking(self, save: SaveId, keepers: Sequence[tuple[str, int]], in_touch: Callable[[], set[str]]) -> None:
+    def begin_asking(
+        self, save: SaveId, keepers: Sequence[tuple[str, int]], in_touch: Callable[[], Collection[str]]
+    ) -> None:
         """Each question takes a new connection. So of many agents, those that are in touch are taken to have the save.
 
         If one has not, it tells its readers so at once. Only a lost host would keep them waiting.
         """
         if save not in self._polls and keepers:
-            spared = in_touch() if len(keepers) > _ASKED_AT_ONCE else set()
+            spared = in_touch() if len(keepers) > _ASKED_AT_ONCE else ()
             self._polls[save] = _Poll(self._client, self._background, save, keepers, spared)
             self._background.spawn(self._expire(save))
 

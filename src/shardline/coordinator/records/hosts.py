@@ -1,39 +1,51 @@
-"""Where the agents of a launch that takes snapshots listen, as the run's record has it."""
+"""The hosts of a launch that takes snapshots, as the run's record has them. A census asks these."""
 
 import zlib
-from collections.abc import Collection, Set
+from collections.abc import Iterable, Mapping
 from functools import lru_cache
+from typing import NamedTuple
+
+import msgspec
 
 from shardline.coordinator.records import rules
 from shardline.format.records import Launch, Run, Unsaved
-from shardline.protocol.coordinator_api import LaunchMember
+from shardline.plan.partners import crowded_rack
 
 
-def recorded(launch: Launch) -> frozenset[str]:
-    return _unpack(launch.hosts)
+class Host(NamedTuple):
+    rank: int
+    """Its first."""
+    address: str
+    """Where its agent listens, if it does."""
+    name: str
+    rack: str
+    folder: int
+    """As in `LaunchMember.memory_folder`."""
 
 
-def note(run: Run, token: str, addresses: Set[str], members: Collection[LaunchMember] = ()) -> None:
+def recorded(launch: Launch) -> tuple[Host, ...]:
+    return _unpack(launch.agents)
+
+
+def domains(launch: Launch) -> Mapping[int, object]:
+    """By first rank, what may be lost at one stroke with no loss of a held snapshot. See plan/partners.py."""
+    crowded = crowded_rack([each.rack for each in recorded(launch)])
+    return {each.rank: each.rank if each.rack in ("", crowded) else each.rack for each in recorded(launch)} or {0: 0}
+
+
+def note(run: Run, token: str, hosts: Iterable[Host], is_mirrored: bool) -> None:
     """The launches that can have no snapshot any more lose theirs, so the record stays small."""
     for launch in run.launches:
         if launch.token == token:
-            launch.hosts = zlib.compress("\n".join(sorted(addresses)).encode()) if addresses else b""
-            # For the ranks that this leader has not heard, what an earlier one has recorded still holds.
-            is_rest_alike = len(members) == launch.world_size or launch.dies_with_agents
-            launch.dies_with_agents = is_rest_alike and all(each.lacks_files for each in members)
-            launch.is_unmirrored |= not all(each.mirror for each in members)
+            launch.agents = zlib.compress(msgspec.msgpack.encode(sorted(hosts)))
+            launch.is_unmirrored |= not is_mirrored
         elif not (rules.may_have_staged_work(run, launch) or rules.has_left_unsaved(run, launch)):
-            launch.hosts = b""
+            launch.agents = b""
 
 
-def note_memory_folder(run: Run, token: str) -> None:
+def set_drained(run: Run, token: str, lost: Unsaved | None) -> None:
     if launch := rules.find_launch(run, token):
-        launch.dies_with_agents = False
-
-
-def set_drained(run: Run, token: str) -> None:
-    if launch := rules.find_launch(run, token):
-        launch.is_drained = True
+        launch.is_drained, launch.unsaved = True, lost
 
 
 def note_going_on(run: Run, token: str) -> None:
@@ -41,11 +53,6 @@ def note_going_on(run: Run, token: str) -> None:
         launch.is_drained, launch.has_ended, launch.unsaved = False, False, None
 
 
-def set_unsaved(run: Run, token: str, unsaved: Unsaved | None) -> None:
-    if launch := rules.find_launch(run, token):
-        launch.unsaved = unsaved
-
-
 @lru_cache(maxsize=64)
-def _unpack(packed: bytes) -> frozenset[str]:
-    return frozenset(zlib.decompress(packed).decode().split("\n") if packed else ())
+def _unpack(packed: bytes) -> tuple[Host, ...]:
+    return msgspec.msgpack.decode(zlib.decompress(packed), type=tuple[Host, ...]) if packed else ()

@@ -34,7 +34,7 @@ def is_void(run: Run, launch: Launch) -> bool:
 
 def may_have_staged_work(run: Run, launch: Launch) -> bool:
     """Whether its hosts may hold a save or a snapshot that can still commit."""
-    return launch.roster is not None and not (launch.read_only or launch.has_ended or is_void(run, launch))
+    return may_commit(run, launch) and not launch.has_ended
 
 
 def is_over(run: Run, token: str) -> bool:
@@ -110,6 +110,15 @@ def has_left_unsaved(run: Run, launch: Launch) -> bool:
 def may_return_with_a_snapshot(run: Run, launch: Launch) -> bool:
     """Whether its hosts have fallen silent with one that nobody has given up."""
     return launch.unsaved is not None and not launch.unsaved.reason and has_left_unsaved(run, launch)
+
+
+def may_hold_a_snapshot(run: Run, launch: Launch) -> bool:
+    """Whether the record has a restart wait for one, if nobody can tell."""
+    return may_return_with_a_snapshot(run, launch) or (launch.may_have_a_snapshot and may_have_staged_work(run, launch))
+
+
+def may_commit(run: Run, launch: Launch) -> bool:
+    return launch.roster is not None and not (launch.read_only or is_void(run, launch))
 
 
 def outcomes(launch: Launch) -> list[SaveOutcome]:
