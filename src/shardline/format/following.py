@@ -15,6 +15,10 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True):
     commit: int | None = None
     """The `number` of the checkpoint that it has read last. It is None at the start, and 0 if the run was empty."""
     step: int | None = None
+    is_held: bool = False
+    """Whether it reads the newest held snapshot each time. `commit` is then a serial, as in a `ResumePoint`."""
+    snapshot: tuple[int, int] = (0, 0)
+    """The epoch and sequence of the one that it has read last."""
 
     def wants(self, step: int) -> bool:
         return step % self.every == 0
@@ -24,7 +28,7 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True):
 
     def waiting(self) -> "Cursor":
         """The cursor after a restore that has found nothing to read."""
-        return Cursor(self.every, self.commit or 0, self.step)
+        return msgspec.structs.replace(self, commit=self.commit or 0)
 
 
 class Follower(msgspec.Struct, array_like=True):

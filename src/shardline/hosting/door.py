@@ -19,6 +19,7 @@ import socket
 from collections.abc import Awaitable, Callable
 from typing import NoReturn, TypeVar
 
+import msgspec
 from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X25519PublicKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
@@ -66,7 +67,7 @@ async def keep_door(
     run: str,
     seat: Seat,
     token: str,
-    is_stuck: Callable[[], bool],
+    health: Callable[[], Hailed],
     grant: Callable[[Lease], Awaitable[Leased]],
 ) -> NoReturn:
     looking, successor = asyncio.Semaphore(_LOOKS_AT_ONCE), ""
@@ -77,7 +78,7 @@ async def keep_door(
         if isinstance(request, Hail):
             if request.seat != seat.id:
                 raise UnavailableError(f"{seat.door}: another coordinator answers there")
-            return Hailed(is_stuck(), successor)
+            return msgspec.structs.replace(health(), successor=successor)
         if isinstance(request, Succeeded):
             if not hmac.compare_digest(request.signature, _sign(token, seat, request.successor)):
                 raise AuthenticationError(f"{seat.door} finds no proof that this host has the run's token")

@@ -91,7 +91,7 @@ class Checkpointer(shardline.Checkpointer):
     if TYPE_CHECKING:  # The base class takes only a mapping.
 
         def follow(  # type: ignore[override]
-            self, state: Tree, every: int = 1, **options: Unpack[RestoreOptions]
+            self, state: Tree, every: int = 1, *, held: bool = False, **options: Unpack[RestoreOptions]
         ) -> Iterator[tuple[int, Tree]]:
             """It yields what `restore` returns: each step with its pytree."""
 

@@ -24,6 +24,8 @@ class Hailed(Message):
     """Whether the storage fails the coordinator. It then only holds snapshots."""
     successor: str = ""
     """The seat that has taken its place, if it has been told of one."""
+    look_seconds: float = 0
+    """How long the coordinator needs to read the run's newest record."""
 
 
 class Succeeded(Message):

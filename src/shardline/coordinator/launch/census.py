@@ -29,7 +29,7 @@ from shardline.runtime.tasks import run_all
 _ROUND_SECONDS = 1.0
 _RANKS_PER_SECOND = 4096
 """The hosts of a large launch are asked less often, and get longer to call before each costs a new connection."""
-_RETURN_SECONDS = 2 * WORKER_HEARTBEAT_SECONDS
+RETURN_SECONDS = 2 * WORKER_HEARTBEAT_SECONDS
 """Without a memory folder only its workers have a dead agent's parts, and they need this long to find another."""
 _LAUNCHES_KEPT = 1024
 
@@ -77,7 +77,7 @@ class Census:
         for agent in self._membership.silent_among(self._called, now, FALLBACK_SECONDS):
             del self._called[agent]
         given = [holding for at, holding in (*self._called.values(), *self._told.values()) if at >= since]
-        emptied = (host for host, at in self._emptied.items() if host.folder or now - at >= _RETURN_SECONDS)
+        emptied = (host for host, at in self._emptied.items() if host.folder or now - at >= RETURN_SECONDS)
         return given + [Holding((host.rank,)) for host in emptied if self.searched_at >= since]
 
     def absent(self, record: Launch, answers: Sequence[Holding]) -> list[int]:

@@ -37,6 +37,7 @@ class Count(NamedTuple):
     may_hide_a_save: bool = False
     """These two say what the record allows for, if no host can tell."""
     is_running: bool = False
+    has_ended: bool = False
     has_a_mark: bool = False
     """Whether the launch is known to have held a snapshot, which may be committed by now."""
     newest_outcome: int = 0
@@ -75,11 +76,11 @@ def choose(count: Count, needs_outcome: bool = False) -> Choice:
     counted_on = (each for each in later if each.attempt.is_snapshot and patience[each] >= LOST_HOST_SECONDS)
     missed = max((each for each in counted_on if each.stage), key=lambda each: each.sequence, default=None)
     is_blind = not witnesses and (count.may_hide_a_snapshot or count.may_hide_a_save)
-    seconds = max([0.0 if witnesses else LAST_WORD_SECONDS, *patience.values()])
+    seconds = max([0.0 if witnesses or count.has_ended else LAST_WORD_SECONDS, *patience.values()])
     if is_blind:
         may_be_held = count.may_hide_a_snapshot and count.is_mirrored
         seconds = max(seconds, SILENT_HOLDER_SECONDS if may_be_held else LOST_HOST_SECONDS)
-    if any(silence <= seconds for silence in count.silences.values()):
+    if any(silence < seconds for silence in count.silences.values()):
         return Choice(best, False, missed, is_blind)
     asks_again = missed is not None and missed.stage >= Stage.STAGED and missed.sequence > count.newest_outcome
     return Choice(best, not asks_again, missed, is_blind, asks_again)

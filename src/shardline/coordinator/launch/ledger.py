@@ -55,7 +55,8 @@ class Ledger:
         """Change the run's record from the launch's loop. That may wait long for the voters, and snapshots must not."""
         meanwhile = self._context.background.spawn(self.meanwhile())
         try:
-            return await self._records.update(self.launch.run, rule, caller_repeats)
+            update = self._records.update_for_reader if self.record.read_only else self._records.update
+            return await update(self.launch.run, rule, caller_repeats)
         finally:
             meanwhile.cancel()
 

@@ -1,6 +1,7 @@
 """Lends one launch's snapshots to restores, which read them from the hosts' memory.
 
-A job keeps none for a reader, who must then read a later one. Only the one that a newer job goes on from stays.
+A job keeps none for a reader, who must then read a later one. If the reader cannot, the job commits it instead.
+Only the one that a newer job goes on from stays.
 """
 
 import asyncio
@@ -101,6 +102,21 @@ class Lending:
         name = hashlib.blake2b(f"{record.roster} {sequence}".encode() + digest, digest_size=7).digest()
         serial, tried = HELD_SERIALS + int.from_bytes(name), (snapshot.attempt.restores, snapshot.attempt.generation)
         return Held(serial, snapshot.attempt.step, record.world_size, record.epoch, sequence, digest, tried)
+
+    def insisted_on(self, needless: list[LeaderSave]) -> LeaderSave | None:
+        """The newest of these whose readers cannot turn to another, if nothing stands in the way of its commit."""
+        ledger, record = self._ledger, self._ledger.record
+        if not needless or any(each.committing or not each.is_snapshot for each in ledger.live.values()):
+            return None
+        pinned = {each.sequence for each in rules.firmly_pinned(ledger.run, record)}
+        fit = (
+            each
+            for each in ledger.uncommitted_snapshots()[::-1]
+            if each in needless and each.is_sound and not each.has_failed
+        )
+        return next(
+            (each for each in fit if each.sequence in pinned and each.attempt.restores >= record.restores), None
+        )
 
     def spare(self, needless: list[LeaderSave]) -> list[LeaderSave]:
         """Return those of the snapshots that the job no longer needs which no newer job may go on from either."""

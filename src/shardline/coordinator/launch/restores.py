@@ -7,7 +7,7 @@ two ranks can return different steps, whoever leads.
 
 import contextlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import NamedTuple
 
@@ -19,14 +19,14 @@ from shardline.coordinator.launch.succession import owed_snapshots
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.following import Cursor
-from shardline.format.records import Held, Launch, Pin, Run, Want
+from shardline.format.records import Held, Launch, Pin, ResumePoint, Run, Want
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.protocol.coordinator_api import HostStatus
 from shardline.runtime import clock
 
 _ROUNDS_MAX = 3
-"""A restore that has lost this many snapshots takes a commit, which nothing can take from it."""
+"""A restore that has lost this many snapshots has one committed, which no job takes back."""
 
 
 class _Asked(NamedTuple):
@@ -35,6 +35,7 @@ class _Asked(NamedTuple):
     rewinds: bool
     want: Want
     cursor: Cursor | None = None
+    is_firm: bool = False
 
 
 class Restores:
@@ -69,9 +70,10 @@ class Restores:
         for number, step in host_status.restores.items():
             rewinds, want = number in host_status.rewinds, host_status.wants.get(number, "commit")
             if cursor := host_status.cursors.get(number):
-                self._asked.setdefault(number, _Asked(None, False, "commit", cursor))
+                self._asked.setdefault(number, _Asked(None, False, "held" if cursor.is_held else "commit", cursor))
             is_of_a_commit = want != "sound" and (rewinds or step is not None)
-            self._asked.setdefault(number, _Asked(step, rewinds, "commit" if is_of_a_commit else want))
+            asked = _Asked(step, rewinds, "commit" if is_of_a_commit else want, None, number in host_status.firm)
+            self._asked.setdefault(number, asked)
 
     async def advance(self) -> None:
         """Without a majority, no pin begins. Afterwards the hosts ask anew, so a rewind that gave up never happens."""
@@ -114,9 +116,9 @@ class Restores:
         launch, asked, first = self._launch, self._asked[number], self._membership.members.get(0)
         is_known = launch is None or (number < launch.restores and number not in launch.unasked)
         is_late = launch is not None and number < launch.restores and asked.want != "held"
-        is_next = asked.cursor is not None and asked.cursor.commit is not None
+        is_next = asked.cursor is not None and asked.cursor.commit is not None and not asked.cursor.is_held
         self._barred.pop(number, None)
-        if launch and not is_known and (reason := await self._why_barred(number, asked, launch)):
+        if launch and not is_known and (reason := await self._why_barred(number, asked, launch)) is not None:
             if self._membership.have_finished_restore(number, launch):  # all have given up, and may ask for another
                 del self._asked[number]
                 return True
@@ -133,7 +135,7 @@ class Restores:
             rules.pin_restore(
                 run, token, number, asked.step, asked.rewinds, overwrite, refusal, asked.want, held, asked.cursor
             )
-            rules.warn_restore(run, token, number, warning)
+            rules.amend_pin(run, token, number, warning, asked.is_firm)
 
         try:
             await self._record(number, found, lambda held, warning, run: pin(held, warning, "", run))
@@ -144,13 +146,20 @@ class Restores:
             self._choices.pop(number, None)
         return True
 
-    async def _why_barred(self, number: int, asked: _Asked, launch: Launch) -> str:
+    async def _why_barred(self, number: int, asked: _Asked, launch: Launch) -> str | None:
+        """Return None if it may choose, and "" if it waits for no fault."""
         if number in self._membership.retries and (absent := self._membership.absent_from_restore(number, launch)):
             return (
                 f"The restore before this one has raised on some rank, so this one waits for all ranks, and lacks "
                 f"{absent}. After an error, all ranks must restore again, or none."
             )
-        return await self._context.why_held_is_unknown() if asked.want == "held" else ""
+        run, watched, cursor = self._ledger.run, self._launches(), asked.cursor
+        has_read_all = cursor is not None and cursor.is_held and not _has_news(run, watched.values(), cursor)
+        is_apart = any(rules.may_hold_a_snapshot(run, each) and each.token not in watched for each in run.launches)
+        reason = (
+            await self._context.why_held_is_unknown() if asked.want == "held" and (is_apart or not has_read_all) else ""
+        )
+        return reason if reason or has_read_all else None
 
     async def _follow(self, pin: Pin) -> None:
         """By default a restore ends as if it had waited for the rescue first, and with "held" once all have read."""
@@ -170,15 +179,22 @@ class Restores:
         elif reason := await self._context.why_held_is_unknown():  # the launch has left the leader in mid-restore
             self._barred[number] = reason
             return
-        elif (found := await self._look(number, next_want, None, pin.held)) is Otherwise.WAIT:
+        elif (found := await self._look(number, next_want, None, pin.held, pin.round < _ROUNDS_MAX)) is Otherwise.WAIT:
             return
         await self._record(number, found, lambda held, warning, run: rules.pin_anew(run, token, number, held, warning))
         self._choices.pop(number, None)
 
-    async def _look(self, number: int, want: Want, step: int | None, lost: Held | None = None) -> Offer | Otherwise:
+    async def _look(
+        self, number: int, want: Want, step: int | None, lost: Held | None = None, may_read_on: bool = False
+    ) -> Offer | Otherwise:
         if awaited := self._lender_to_await(lost, want) if lost else self._own_job_to_await(want, step):
             self._awaited[number] = awaited
             self._choices.pop(number, None)  # that job may fail meanwhile, which only a new choice would notice
+            # It cannot take back the snapshot that it is uploading.
+            opened = awaited.ledger.opened()
+            is_safe = lost and opened and opened.is_snapshot and opened.sequence > lost.sequence
+            if opened and is_safe and opened.upload and not opened.failed_uploads and may_read_on:
+                return Offer(awaited, opened, opened.upload_began)
             return Otherwise.WAIT
         self._awaited.pop(number, None)
         if number not in self._choices:
@@ -203,16 +219,13 @@ class Restores:
         So the job commits for a reader that keeps losing.
         """
         now = clock.now()
-        for saves in (each for each in self._launches().values() if each.ledger.record.epoch == lost.epoch):
+        lenders = (each for each in self._launches().values() if each.ledger.record.epoch == lost.epoch)
+        for saves in lenders if want != "held" else ():
             record = saves.ledger.record
             later = (each for each in saves.ledger.uncommitted_snapshots() if each.sequence > lost.sequence)
             if record.committed_sequence >= lost.sequence or all(is_lost(each, now) for each in later):
                 return None
-            if rules.why_fenced(saves.ledger.run, record) or saves.membership.are_workers_failing(
-                record.world_size, now
-            ):
-                return None
-            if want == "held":
+            if record.adopted or saves.membership.are_workers_failing(record.world_size, now):
                 return None
             if not saves.schedule.is_requested:
                 saves.schedule.request(lost.sequence, False, now)
@@ -247,7 +260,7 @@ class Restores:
                 "bytes, so no rank returns it."
             )
         is_whole = len(members) == self._ledger.record.world_size
-        return "" if is_whole and all(each.has_read == read for each in members) else None
+        return "" if is_whole and membership.have_all_read(pin) else None
 
     def _is_still_held(self, pin: Pin) -> bool:
         assert pin.held
@@ -257,3 +270,14 @@ class Restores:
                 is_replanned = barrier.is_complete and barrier.plan_digest() != pin.held.plan_digest
                 return not (is_replanned or barrier.silent_ranks(clock.now(), LOST_HOST_SECONDS))
         return False
+
+
+def _has_news(run: Run, launches: Iterable[Saves], cursor: Cursor) -> bool:
+    """Whether a follower of "held" would get something else than it has."""
+    for saves in sorted(launches, key=lambda each: rules.seniority(each.ledger.record), reverse=True):
+        for newest in (
+            each for each in reversed(saves.ledger.uncommitted_snapshots()) if each.outcome and each.is_sound
+        ):
+            return saves.ledger.record.epoch != cursor.snapshot[0] or newest.sequence > cursor.snapshot[1]
+    read = ResumePoint(serial=cursor.commit or 0, epoch=cursor.snapshot[0], sequence=cursor.snapshot[1])
+    return cursor.commit is None or any(each.serial != rules.serial_of(run, read) for each in run.checkpoints[-1:])

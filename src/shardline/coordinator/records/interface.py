@@ -40,6 +40,9 @@ class RunRecords(Protocol):
         requests would pile up, and one might be carried out long after its caller has given up.
         """
 
+    async def update_for_reader(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
+        """Like `update`. The rule looks at nothing but its run, so it may share a write with others of this kind."""
+
 
 def copy_of(record: T) -> T:
     return msgspec.msgpack.decode(msgspec.msgpack.encode(record), type=type(record))

@@ -93,6 +93,9 @@ class Records:
             if store != self.store:
                 await self._record(self._store_copy(store))
 
+    async def update_for_reader(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
+        return await self.update(name, change, caller_repeats)
+
     async def update(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
         async with self._turn(RUN_KEY_PREFIX + name, caller_repeats):
             result = change(run := copy_of(before := self.run(name)))

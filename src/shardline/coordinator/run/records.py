@@ -11,8 +11,9 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.election.confirmation import SharedCheck
@@ -28,6 +29,8 @@ from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
 T = TypeVar("T")
+_Waiting = tuple[Callable[[Run], Any], asyncio.Future[Any], float]
+"""A reader's change, what waits for it, and when it must have begun."""
 
 log = logging.getLogger(__name__)
 
@@ -57,6 +60,8 @@ class LogRecords:
         self._turn_seconds = 0.0
         """How long the last turn took."""
         self._lock = asyncio.Lock()
+        self._looks = deque([0.0, 0.0], maxlen=2)
+        self._readers: list[_Waiting] = []
         self._waiting_since = math.inf
         self._look_with_others = SharedCheck(self._look, background)
         self._background = background
@@ -78,6 +83,11 @@ class LogRecords:
     def is_stuck(self) -> bool:
         """Whether the storage has failed it for so long, or so plainly, that another host should try."""
         return self._error is not None or self.seconds_waited > _HUNG_SECONDS
+
+    @property
+    def look_seconds(self) -> float:
+        """How long it takes to read the newest record. One slow look says little."""
+        return min(self._looks[-1], max(self._looks[0], self.seconds_waited))
 
     def run(self, name: str) -> Run:
         if name != self._log.run:
@@ -123,6 +133,45 @@ class LogRecords:
     async def update(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
         self.run(name)
         return await self.change(lambda entry: change(entry.run), caller_repeats)
+
+    async def update_for_reader(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
+        """All readers that wait share the next record, so however many they are, they take one turn from a job."""
+        self.run(name)
+        if not self._readers:
+            self._background.spawn(self._serve_readers())
+        done: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self._readers.append((change, done, clock.now() + self._callers_seconds if caller_repeats else math.inf))
+        try:
+            while not done.done():
+                await asyncio.wait([done], timeout=self._callers_seconds if caller_repeats else None)
+                if any(each is done and clock.now() >= until for _, each, until in self._readers):
+                    raise self._too_busy()
+            return done.result()
+        finally:
+            done.cancel()
+
+    async def _serve_readers(self) -> None:
+        batch, outcomes = list[_Waiting](), dict[asyncio.Future[Any], tuple[object, Exception | None]]()
+
+        def apply_all(entry: Entry) -> None:
+            if not batch:
+                batch[:], self._readers = self._readers, []
+            for change, done, _ in (each for each in batch if not each[1].done()):
+                try:
+                    result = change(draft := copy_of(entry.run))
+                    outcomes[done], entry.run = (result, None), draft
+                except Exception as error:
+                    outcomes[done] = None, error
+
+        try:
+            await self.change(apply_all)
+        except BaseException as error:
+            if not batch:
+                batch[:], self._readers = self._readers, []
+            failure = error if isinstance(error, Exception) else UnavailableError(str(self.failure))
+            outcomes = {done: (None, failure) for _, done, _ in batch}
+        for done, (result, refusal) in (each for each in outcomes.items() if not each[0].done()):
+            done.set_exception(refusal) if refusal else done.set_result(result)
 
     async def change(self, rule: Callable[[Entry], T], caller_repeats: bool = False, writes_anyway: bool = False) -> T:
         """Like `update`, for the whole record."""
@@ -174,6 +223,7 @@ class LogRecords:
     async def _is_newest(self, entry: Entry) -> bool:
         async with self._asking():
             self._take(newest := await self._log.newest(), is_ours=False)
+            self._looks.append(self.seconds_waited)
         self._require_going_on()
         return (newest.origin, newest.number) == (entry.origin, entry.number)
 
@@ -225,12 +275,15 @@ class LogRecords:
                 async with asyncio.timeout(seconds):
                     await held.enter_async_context(self._lock)
             except TimeoutError:
-                why = self.hindrance() or "An earlier change is still being stored."
-                raise UnavailableError(f"the change cannot begin yet. {why}") from None
+                raise self._too_busy() from None
             self._require_going_on()
             began = clock.now()
             yield
             self._turn_seconds = min(clock.now() - began, PATIENCE_SECONDS)
+
+    def _too_busy(self) -> UnavailableError:
+        why = self.hindrance() or "An earlier change is still being stored."
+        return UnavailableError(f"the change cannot begin yet. {why}")
 
     def _require_going_on(self) -> None:
         if self.ended.is_set():

@@ -83,11 +83,13 @@ class Chooser:
             self._has_raised = True
             self._link.locked(self._link.protocol.end_description)
 
-    def follow(self, restore: Callable[[], T], every: int) -> Iterator[T]:
+    def follow(self, restore: Callable[[], T], every: int, is_held: bool = False) -> Iterator[T]:
         """Have each call of `restore` read the follower's next step, and yield what it returns."""
         if self._link.protocol.member.follows:
             raise InvalidInputError("This Checkpointer is following its run already. End that loop first.")
-        cursor, pid = Cursor(every), os.getpid()
+        if is_held and every != 1:
+            raise InvalidInputError("With held=True a follower gets the newest step each time, so leave `every` out.")
+        cursor, pid = Cursor(every, is_held=is_held), os.getpid()
         self._link.locked(partial(self._link.protocol.set_follows, True))
         try:
             while True:
@@ -96,13 +98,17 @@ class Chooser:
                 try:
                     result = restore()
                 except PinExpiredError as error:
-                    if self._link.protocol.member.world_size > 1 or self.cursor == before:  # the others may have it
+                    if (
+                        self._link.protocol.member.world_size > 1 or self.cursor == before or is_held
+                    ):  # the others may have it
                         raise
                     log.warning("This follower has to skip step %s of run %r. %s", self.cursor.step, self._run, error)
                     continue
                 finally:
                     cursor, self.cursor = self.cursor, None
-                if cursor != before.waiting():
+                # A snapshot that has been committed since is no news.
+                is_same = is_held and before.snapshot != (0, 0) == cursor.snapshot and cursor.step == before.step
+                if cursor != before.waiting() and not (is_same or cursor.snapshot == before.snapshot != (0, 0)):
                     yield result
                 elif before.commit is None:
                     log.warning("Run %r has no checkpoint yet, so this follower waits for its first.", self._run)
@@ -176,6 +182,9 @@ class Chooser:
             if pinned:
                 pinned.settle()
                 warn_of_restored(pinned.pin)
+                if self.cursor and self.cursor.is_held:
+                    point = pinned.pin.point
+                    self.cursor = Cursor(1, point.serial, point.step, True, (point.epoch, point.sequence))
             settle_other_saves(self._link, self._timeout)  # another thread may have saved meanwhile
             restored = pinned.pin if pinned else None if self.cursor else pin
         except BaseException as error:
@@ -193,15 +202,19 @@ class Chooser:
         number = self._link.protocol.begin_restore()
         check()
         settle_other_saves(self._link, self._timeout)
+        step = "held" if self.cursor and self.cursor.is_held else step
         named = None if step is None or isinstance(step, str) else int(step)
         is_early = can_fall_back and step is None and not (rewind or self._link.protocol.member.read_only)
         want: Want = step if isinstance(step, str) else "sound" if is_sound else "early" if is_early else "commit"
         resolve = partial(api.Resolve, number=number, step=named, rewind=bool(rewind), want=want, cursor=self.cursor)
-        pin = self._link.ask_for(partial(resolve, is_retry=self._has_raised), api.Resolved, self._timeout).pin
+        pin = self._link.ask_for(
+            partial(resolve, is_retry=self._has_raised, is_firm=not can_fall_back), api.Resolved, self._timeout
+        ).pin
         self._has_raised = False
         self._link.protocol.member.note_pin(pin)
         if cursor := self.cursor:
-            self.cursor = cursor.at(pin.checkpoint.number, pin.checkpoint.step) if pin.checkpoint else cursor.waiting()
+            read = None if cursor.is_held else pin.checkpoint
+            self.cursor = cursor.at(read.number, read.step) if read else cursor.waiting()
         if pin.warning:
             log.warning("%s", pin.warning)
         if pin.round and want == "held" and not can_fall_back:  # earlier ranks may have been given another step
