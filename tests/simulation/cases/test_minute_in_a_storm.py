@@ -5,6 +5,7 @@ import re
 
 import pytest
 
+from shardline.coordinator.records import hosts
 from shardline.coordinator.records.store import Records
 from simulation.cases.test_epilog import kill_all
 from simulation.cases.test_given_up_too_soon import hold_beside_a_spare, lose_both_holders
@@ -156,7 +157,9 @@ def test_an_agent_that_returns_to_its_port_with_a_memory_folder_is_not_taken_for
         assert recorded[0] and not recorded[-1]
 
     def note(self, run):
-        recorded.extend(each.dies_with_agents for each in run.launches if each.takes_snapshots)
+        recorded.extend(
+            not any(host.folder for host in hosts.recorded(each)) for each in run.launches if each.takes_snapshots
+        )
         return run_copy(self, run)
 
     recorded, run_copy = [], Records._run_copy

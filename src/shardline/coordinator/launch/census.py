@@ -17,7 +17,7 @@ from shardline.coordinator.records import hosts
 from shardline.coordinator.records.hosts import Host
 from shardline.errors import AuthenticationError, ShardlineError
 from shardline.format.records import Launch
-from shardline.limits import CONTROL_SECONDS, FALLBACK_SECONDS, WORKER_HEARTBEAT_SECONDS
+from shardline.limits import CONTROL_SECONDS, FALLBACK_SECONDS, LOST_HOST_SECONDS, WORKER_HEARTBEAT_SECONDS
 from shardline.protocol.census import Holding
 from shardline.protocol.coordinator_api import LaunchId, Watch
 from shardline.protocol.peer_api import AskHolding, Told
@@ -94,6 +94,14 @@ class Census:
             self._counted_until = now
             for rank in (each for each in absent if not self._membership.is_on_hold(each, now)):
                 self._silences_to_change()[rank] = self.silences.get(rank, 0) + seconds
+
+    def silence(self, rank: int, streak: Streak, is_for_a_restart: bool, now: float) -> float:
+        """After a break, a host must find the leader again. A restart frees snapshots, so it allows more for that."""
+        seconds = self.silences.get(rank, 0.0)
+        has_had_time = streak.is_long(now, LOST_HOST_SECONDS if is_for_a_restart else FALLBACK_SECONDS)
+        if seconds == math.inf or (has_had_time and self.searched_at >= streak.since):
+            return seconds
+        return min(seconds, now - streak.since, FALLBACK_SECONDS)
 
     def write_off(self, absent: Iterable[int]) -> None:
         """A restart has gone on without them. Nobody waits again until they show a sign of life."""

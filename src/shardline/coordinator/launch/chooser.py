@@ -52,6 +52,8 @@ class Choice(NamedTuple):
     """A later snapshot on which a program may count, and that cannot be had from those who have answered."""
     is_blind: bool = False
     """Whether no host can tell what the launch has staged."""
+    lacks_word: bool = False
+    """Whether a host that has not answered may have something on which a program counts."""
     asks_again: bool = False
 
 
@@ -80,10 +82,10 @@ def choose(count: Count, needs_outcome: bool = False) -> Choice:
     if is_blind:
         may_be_held = count.may_hide_a_snapshot and count.is_mirrored
         seconds = max(seconds, SILENT_HOLDER_SECONDS if may_be_held else LOST_HOST_SECONDS)
-    if any(silence < seconds for silence in count.silences.values()):
-        return Choice(best, False, missed, is_blind)
-    asks_again = missed is not None and missed.stage >= Stage.STAGED and missed.sequence > count.newest_outcome
-    return Choice(best, not asks_again, missed, is_blind, asks_again)
+    is_awaited = any(silence < seconds for silence in count.silences.values())
+    is_new = missed is not None and missed.stage >= Stage.STAGED and missed.sequence > count.newest_outcome
+    lacks_word = bool(count.silences) and seconds >= LOST_HOST_SECONDS
+    return Choice(best, not (is_awaited or is_new), missed, is_blind, lacks_word, is_new and not is_awaited)
 
 
 def _seconds_for(word: Copy, count: Count, witnesses: Sequence[Holding]) -> float:

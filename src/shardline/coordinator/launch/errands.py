@@ -40,15 +40,18 @@ class Errands:
         rescue = self._take_up((run.name, request.id, "flush"), launches, Caller(is_flush=True), now := clock.now())
         rescue.is_over(hears_a_host, now)
         waits = [each for each in rescue.waits if not stands_by(each.saves, launches().values(), now)]
+        waits = [each for each in waits if rules.may_commit(run, each.saves.ledger.record)]
         target = request.target or next(((each.token, each.enough) for each in waits if each.enough), None)
         record = rules.find_launch(run, target[0]) if target else None
         is_saved = not target or (record is not None and record.committed_sequence >= target[1])
         for wait in (each for each in waits if not each.is_over):
             silent = f"Some hosts of launch {wait.token!r} have not told the leader what they hold. {_IF_GONE}"
-            return Flushed(False, target, reason=wait.hindrance or ("" if wait.choice.is_final else silent))
+            opened = wait.saves.ledger.opened()
+            upload = "Its upload stands still." if opened and opened.stands_still(now) else ""
+            return Flushed(False, target, reason=wait.hindrance or (upload if wait.choice.is_final else silent))
         done = f"Step {run.checkpoints[-1].step} is committed. " if target and is_saved and run.checkpoints else ""
         causes = [f"{each.lost.reason} {done}{_IF_GONE}" for each in waits if each.lost and each.lost.step is not None]
-        blind = (each.token for each in waits if each.choice.is_blind)
+        blind = (each.token for each in waits if each.choice.lacks_word or (each.lost and each.lost.step is None))
         causes += [f"The hosts of launch {each!r} may have one, and do not answer. {done}{_IF_GONE}" for each in blind]
         if not is_saved and target:
             failures = launches()[target[0]].ledger.outcomes() if target[0] in launches() else []
