@@ -52,7 +52,7 @@ FOR_JOBS = {
         "AskEarlier", "BeginRound", "FollowRound", "NoteOffer", "ReportArchive", "ReportEarlier", "TakeShare",
     },
     "node": {"PutFragment", "GetRecords", "Inspect", "Ping"},
-    "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror", "HasWork", "PassOn", "WhoCombines"},
+    "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror", "AskHolding", "PassOn", "WhoCombines"},
 }  # fmt: skip
 NOBODY = 65534
 

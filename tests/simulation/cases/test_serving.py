@@ -212,7 +212,7 @@ def test_a_flush_does_not_miss_a_save_whose_hosts_are_cut_off(hosts: list[str], 
         if returns:
             heal(cluster)
         result = await asyncio.wait_for(flushing, 30)
-        assert result == 2 if returns else isinstance(result, ShardlineError)
+        assert result == 2 if returns else isinstance(result, ShardlineError), result
 
     play(script, SHAPE)
 

@@ -39,7 +39,7 @@ def test_a_reader_that_is_slower_than_a_step_gets_a_step_as_new_as_the_held_one(
 @pytest.mark.parametrize("rounds", [1, 2])
 @pytest.mark.parametrize("meanwhile", ["nothing", "the job dies", "the leader changes"])
 def test_nor_does_it_go_back_whatever_happens_while_it_waits(upload_seconds, monkeypatch, meanwhile, rounds):  # noqa: F811
-    """The job commits for the reader's sake only when that has no round left."""
+    """The job commits once for the reader's sake, which is slower than a step and so loses every round."""
 
     async def script(cluster, history):
         job = start(cluster, history, ["host0", "host1"], [Action("save"), *[Action("snapshot", 0.5)] * 200])
@@ -52,7 +52,8 @@ def test_nor_does_it_go_back_whatever_happens_while_it_waits(upload_seconds, mon
         if meanwhile != "nothing":
             job.kill() if meanwhile == "the job dies" else change_leader(cluster)
         assert (await restored(reader, history, 80))[0] >= held
-        assert meanwhile != "nothing" or len(history.commits) == 4 - rounds
+        await asyncio.sleep(25)  # it may read from the holders while they upload
+        assert meanwhile != "nothing" or len(history.commits) == 3
 
     upload_seconds[0] = 20
     monkeypatch.setattr("shardline.coordinator.launch.restores._ROUNDS_MAX", rounds)

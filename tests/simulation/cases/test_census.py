@@ -1,0 +1,178 @@
+"""A restart asks the holders, and so waits only for hosts that may have something."""
+
+import asyncio
+
+import pytest
+
+from shardline.protocol.coordinator_api import Watch
+from simulation.cases.test_epilog import kill_all
+from simulation.cases.test_from_memory import HELD, restored, snapshots_on, start
+from simulation.cases.test_late_hosts import hold_step_3
+from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, restart, step_of, warnings_of
+from simulation.cases.test_serving import heal
+from simulation.cases.test_slow_hosts import newest
+from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
+from simulation.cluster import Shape
+from simulation.faults import next_message
+from simulation.programs import Action, Job, Program
+from simulation.scenario import play
+from simulation.serverless.story import tell
+
+HOSTS = ["host0", "host1"]
+
+
+def seconds_of_the_last_restore(history):
+    return history.restores[-1].ended - history.restores[-1].began
+
+
+async def kill_with_its_agents_after_a_commit(story):
+    job = story.job(Action("snapshot"), Action("save", 1), FOR_GOOD, ranks=2, hosts=HOSTS)
+    assert await outcomes(job, 2) == ["held", "committed"]
+    await asyncio.sleep(1)
+    job.kill()
+    for host in HOSTS:
+        story.cluster.kill(f"agent@{host}")
+
+
+@pytest.mark.parametrize(("keeps_files", "seconds"), [(True, 1), (False, 3.5)])
+def test_a_restart_does_not_wait_for_hosts_whose_new_agents_find_nothing(keeps_files, seconds):
+    async def script(story):
+        await kill_with_its_agents_after_a_commit(story)
+        await story.finish(new := story.job(Action("restore"), ranks=2, hosts=HOSTS), 10)
+        assert story.restored(new) == [2, 2] and seconds_of_the_last_restore(story.history) < seconds
+
+    tell(script, hosts=3, keeps_files=keeps_files)
+
+
+@pytest.mark.parametrize(("hosts", "seconds"), [(HOSTS, 20), (["host2"], 90)])
+def test_a_reader_of_held_gets_the_commit_of_a_job_that_was_killed_with_its_agents(hosts, seconds):
+    async def script(story):
+        await kill_with_its_agents_after_a_commit(story)
+        await story.finish(reader := story.job(HELD, ranks=len(hosts), hosts=hosts, read_only=True), seconds)
+        assert set(story.restored(reader)) == {2} and warnings_of(story.cluster, reader)
+
+    tell(script, hosts=3)
+
+
+def test_an_agent_does_not_call_its_host_empty_while_another_holds_parts_in_their_folder():
+    async def script(cluster, history):
+        job = await hold_step_2(cluster, history)
+        kill_all(cluster, job)
+        for host in HOSTS:  # as another agent that is paused would
+            stranger = cluster.host_folders.of(cluster.new_process(f"stranger@{host}", host)).memory
+            held.append(list(stranger.claim_abandoned_parts()))
+        new = Job(cluster, history, MODEL, Program([Action("restore")], 2, uses_all_hosts=True))
+        assert not await new.changed.until(lambda: new.is_over, 40)
+        held.clear()
+        assert await step_of(new, history, 10) == 2
+
+    held = []
+    play(script, Shape(domains=3, hosts=2, keeps_files=True))
+
+
+def test_a_restart_waits_for_no_host_of_the_one_rack_that_is_lost_with_the_leader():
+    async def script(cluster, history):
+        hosts, actions = list(cluster.hosts), [Action("save"), Action("snapshot"), Action("snapshot", 5), FOR_GOOD]
+        await outcomes(job := start(cluster, history, hosts, actions), 2)
+        cluster.network.cuts.append((set(hosts), set(hosts)))
+        await asyncio.sleep(5.5)  # step 3 is whole, and has no mirrors
+        lost = ["host0", "host2"]
+        for host in lost:
+            cluster.power_off(host)
+        job.kill(), change_leader(cluster), heal(cluster)
+        new = start(cluster, history, ["host1", "host3"], [HELD])
+        assert await restored(new, history, 6) == [2, 2]
+
+    play(script, Shape(domains=3, hosts=4, racks=("a", "b", "a", "b")))
+
+
+def test_hosts_that_only_an_earlier_leader_has_told_held_get_the_minute():
+    async def script(cluster, history):
+        def cut_off_the_others(sender, _, message):
+            if isinstance(message, Watch) and sender.machine == "host3" and 3 in snapshots_on(cluster, "host3"):
+                if any(
+                    part.status
+                    for each in cluster.living_agents()["host3"]._launches.values()
+                    for part in each.saves.own.values()
+                    if part.attempt.step == 3
+                ):
+                    cluster.network.cuts[:] = [(set(cluster.coordinators), {"host3"})]
+
+        hosts, actions = list(cluster.hosts), [Action("save"), Action("snapshot"), Action("snapshot", 5), FOR_GOOD]
+        await outcomes(job := start(cluster, history, hosts, actions), 2)
+        cluster.taps.append(cut_off_the_others)
+        await asyncio.sleep(5.5)
+        cluster.taps.remove(cut_off_the_others)
+        assert newest(history, job, "held") == 3
+        cluster.network.cuts.clear()
+        cut_off(cluster, hosts[:3])
+        job.kill(), change_leader(cluster)
+        new = start(cluster, history, ["spare"], [Action("restore")])
+        assert not await new.changed.until(lambda: new.is_over, 45)
+        heal(cluster)
+        assert await step_of(new, history, 20) == 3
+
+    play(script, Shape(domains=3, hosts=4))
+
+
+def test_a_reader_that_is_frozen_delays_no_other_and_keeps_no_arena():
+    async def script(cluster, history):
+        await outcomes(job := start(cluster, history, HOSTS, [Action("save"), *[Action("snapshot", 2)] * 30]), 2)
+        frozen = start(cluster, history, ["host2"], [HELD], read_only=True)
+        assert await next_message(cluster, "GetManifestHeader", 5)
+        frozen._ranks[0].process.pause()
+        for _ in range(3):
+            await asyncio.sleep(4)
+            held = newest(history, job, "held")
+            assert (await restored(start(cluster, history, ["host3"], [HELD], read_only=True), history, 2))[0] >= held
+            assert 2 not in snapshots_on(cluster, "host0")
+        assert len(history.commits) == 1
+        frozen.kill(), job.kill()
+
+    play(script, Shape(domains=3, hosts=4))
+
+
+def test_a_dead_reader_s_pin_ends_on_time_however_often_the_leader_changes():
+    async def script(cluster, history):
+        await outcomes(start(cluster, history, HOSTS, [Action("save")]), 1)
+        reader = start(cluster, history, ["host2"], [Action("restore")], read_only=True)
+        assert await next_message(cluster, "GetManifestHeader", 5)
+        cluster.power_off("host2"), reader.kill()
+        for is_pinned in True, True, False:
+            await asyncio.sleep(70)
+            assert (history.pinned_until[reader.launch, 0] > cluster.loop.now) == is_pinned
+            change_leader(cluster)
+
+    play(script, Shape(domains=3, hosts=3, pin_seconds=150))
+
+
+def test_a_restart_takes_the_lead_from_a_host_whose_storage_is_slow():
+    async def script(story):
+        job, leader, others, spare = await hold_step_3(story)
+        story.cluster.slow_mounts[leader] = 6
+        await asyncio.sleep(40)
+        job.kill()
+        await story.finish(new := story.job(Action("restore"), ranks=3, hosts=[*others, spare]), 10)
+        assert story.restored(new) == [3] * 3
+
+    tell(script, hosts=4)
+
+
+def test_readers_that_poll_slow_storage_do_not_hold_a_restart_up():
+    async def seconds_of_a_restart(story, readers):
+        job = story.job(Action("save"), Action("snapshot"), FOR_GOOD, ranks=2, hosts=HOSTS)
+        await outcomes(job, 2)
+        story.cluster.slow_mounts |= dict.fromkeys(story.cluster.training_hosts, 0.05)
+        polling = [story.job(*[Action("restore", 1)] * 99, hosts=["host2"], read_only=True) for _ in range(readers)]
+        await asyncio.sleep(12)
+        job.kill()
+        began, new = story.cluster.loop.now, story.job(Action("restore"), FOR_GOOD, ranks=2, hosts=HOSTS)
+        await story.until(lambda: story.restored(new) == [2, 2], 60, "the restart")
+        seconds.append(story.cluster.loop.now - began)
+        for each in (new, *polling):
+            each.kill()
+
+    seconds = []
+    for readers in 0, 32:
+        tell(lambda story, readers=readers: seconds_of_a_restart(story, readers), hosts=3)
+    assert seconds[1] < 2 * seconds[0], seconds
