@@ -118,7 +118,7 @@ BUGS = {
         "rescue",
         "coordinator/launch/snapshots.py",
         {"is_ending = has_died or ": "is_ending = "},
-        {"coordinator/launch/rescue.py": {"or not wanted or (len(": "or True or (len("}},
+        {"coordinator/launch/rescue.py": {"if rules.is_void(saves.ledger.run, record) or": "if True or"}},
     ),
     # This loses a snapshot only if the job dies at the wrong moment, but the agent notices every overwritten one.
     "snapshot-overwrites-the-last": Bug(
@@ -140,7 +140,7 @@ BUGS = {
         },
     ),
     "restart-does-not-wait": Bug(
-        "rescue", "coordinator/launch/rescue.py", {"or not wanted or (len(": "or True or (len("}
+        "rescue", "coordinator/launch/rescue.py", {"if rules.is_void(saves.ledger.run, record) or": "if True or"}
     ),
     "held-without-a-mirror": Bug(
         "rescue", "coordinator/launch/mirroring.py", {"is_sealed(self._has_mirrors(snapshot))": "is_sealed(False)"}

@@ -13,7 +13,6 @@ from dataclasses import dataclass, replace
 from random import Random
 
 from shardline.admin.client import until_committed
-from shardline.agent.launch import HostLaunch
 from shardline.agent.save.state import HostSaveState, StateOnHost
 from shardline.errors import ShardlineError
 from shardline.format.records import RUN_KEY_PREFIX
@@ -459,24 +458,10 @@ class Drill:
                 if not (
                     cluster.excuses("snapshot kept while a lost host may return", may_return)
                     or cluster.excuses("snapshot kept for an operator", is_refused and idle_seconds < kept_seconds)
-                    or cluster.excuses("snapshot pinned by a silent reader", self._is_pinned(launch, part))
                 ):
                     holders.append(host)
                     cluster.note(f"{host} still has {part.attempt} of {launch.id}", "drill")
         return holders
-
-    def _is_pinned(self, lender: HostLaunch, part: HostSaveState) -> bool:
-        """A pin lasts until its ranks have been silent for long enough, unless their agents say that they have left."""
-        cluster, history = self._cluster, self._history
-        epoch = next((each.epoch for each in history.launches if each.name == lender.id.token), 0)
-        snapshot = lender.id.run, epoch, part.status and part.status.sequence
-        for (reader, number), held in history.lent.items():
-            if (reader.run, held.epoch, held.sequence) == snapshot and history.pinned_until[reader, number] == math.inf:
-                lost = {host for at, host in (*cluster.memory_losses, *cluster.agent_deaths) if at > reader.started}
-                lost |= {agent.machine for agent in cluster.told_to_stop}
-                if lost & reader.hosts:
-                    return True
-        return False
 
     def _workers(self, job: Job) -> list[Process]:
         return [each for name, each in self._cluster.processes.items() if name.startswith(f"{job.launch}/")]

@@ -10,9 +10,6 @@ from shardline.format.store import RecordCopy
 from simulation.cluster import Cluster
 from simulation.history import History
 
-WRITE_SECONDS = 2.0
-"""For the end of a pin to get from the catalog to the voters. An outage of the voters prolongs no loan further."""
-
 
 class Durability:
     def __init__(self, cluster: Cluster, history: History) -> None:
@@ -44,16 +41,6 @@ class Durability:
         facts += [("pin", launch.token, pin.number) for launch in run.launches for pin in launch.pins]
         for fact in facts:
             self._since.setdefault(fact, self._cluster.loop.now)
-        self._history.stored_pins[run.name] = _pins(run)
-        self._note_released(_pins(before) - _pins(run))
-
-    def _note_released(self, pins: set[tuple[str, int]]) -> None:
-        """The leader may act on the end of a pin only now."""
-        until = self._history.pinned_until
-        for launch, number in until if pins else ():
-            if (launch.name, number) in pins:
-                ended = until[launch, number]
-                until[launch, number] = max(ended, min(self._cluster.loop.now, ended + WRITE_SECONDS))
 
     def check_serial(self, save: SaveId) -> None:
         self._require(f"the id {save}", self._cluster.loop.now, save)
@@ -87,7 +74,3 @@ def pinned_serials(run: Run) -> set[int]:
 
 def _open_serials(run: Run) -> set[int]:
     return {each.open.serial for each in run.launches if each.open}
-
-
-def _pins(run: Run) -> set[tuple[str, int]]:
-    return {(launch.token, pin.number) for launch in run.launches for pin in launch.pins}

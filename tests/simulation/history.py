@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline import Shard
-from shardline.format.records import Attempt, Held, Status
+from shardline.format.records import Attempt, Status
 
 _POSITION_BITS = 24
 SOUND = -2
@@ -179,14 +179,10 @@ class History:
         self.rewinds: list[Rewind] = []
         self.listings: list[Listing] = []
         self.commits: list[Commit] = []
-        self.stored_pins: dict[str, set[tuple[str, int]]] = {}
-        """By run, the launch and number of each pin that a majority of the voters has."""
         self.pinned_until: dict[tuple[Launch, int], float] = {}
         """By the launch and number of a restore. The store cannot tell a lost host from one that still reads."""
         self.decided_at: dict[tuple[Launch, int], float] = {}
         """When the catalog got the final pin of each of those restores."""
-        self.lent: dict[tuple[Launch, int], Held] = {}
-        """The snapshot that each of those restores has pinned, unless it can read a commit."""
         self.last_election = 0.0
 
     def version(self, launch: Launch, restores: int, step: int) -> Version:

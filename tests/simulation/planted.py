@@ -99,11 +99,8 @@ _SNAPSHOT_BUGS = {
     ),
     "new-leader-awaits-no-hosts": Bug(
         "fifth promise",
-        "coordinator/launch/missing.py",
-        {
-            "self._hosts_due = math.inf if record.may_have_a_snapshot else now + LOST_HOST_SECONDS": "pass",
-            "return not (self._are_hosts_given_up or ": "return not (True or ",
-        },
+        "coordinator/launch/chooser.py",
+        {"is_awaited = any(silence < seconds for silence in count.silences.values())": "is_awaited = False"},
     ),
     "rescue-retires": Bug(
         "retention",
@@ -167,31 +164,31 @@ _CASES |= {  # Random seeds take minutes to find these.
     "mirror-not-checked-on-arrival": "test_damaged_mirrors.py",
     **dict.fromkeys(["any-restore-will-do", "stale-job-takes-over", "retention-of-each-launch"], "test_first_save.py"),
 }
-_TIMEKEEPER = "coordinator/launch/timekeeper.py"
+_CHOOSER, _CENSUS, _UPLOADS = (f"coordinator/launch/{each}.py" for each in ("chooser", "census", "uploads"))
 _BREACHES = {
     "silent-holders-get-ten-seconds": (
         "test_a_restart_waits_for_holders_that_are_cut_off",
-        Bug("assert", _TIMEKEEPER, {"silence.seconds > SILENT_HOLDER_SECONDS": "True"}),
+        Bug("assert", _CHOOSER, {"Stage.HELD:\n        return SILENT_HOLDER": "Stage.HELD:\n        return LOST_HOST"}),
     ),
     "each-wait-begins-the-minute": (
         "test_restarts_that_are_cut_short_add_up_to_the_minute",
-        Bug("assert", "coordinator/launch/patience.py", {"self.seconds + seconds, now": "now - streak.since, now"}),
+        Bug("assert", _CENSUS, {"self.silences.get(rank, 0) + seconds": "now - streak.since"}),
     ),
     "a-call-ends-no-silence": (
         "test_holders_that_have_called_in_between_get_a_new_minute",
-        Bug("assert", _TIMEKEEPER, {"del self._context.silences[self._ledger.launch]": "pass"}),
+        Bug("assert", _CENSUS, {"self._context.silences.get(self._launch, {}).pop(rank, None)": "pass"}),
     ),
     "an-outage-counts-as-silence": (
         "test_an_outage_is_no_part_of_the_minute",
-        Bug("assert", _TIMEKEEPER, {"streak.look(is_serving, now)": "streak.look(True, now)"}),
+        Bug("assert", "coordinator/launch/rescue.py", {"saves.is_readable(caller.step)) and is_heard": "True)"}),
     ),
     "dead-agents-get-a-minute": (
         "test_a_restart_does_not_wait_the_minute_for_agents_that_died_on_its_hosts_with_no_memory_folder",
-        Bug("assert", "coordinator/launch/search.py", {"record.dies_with_agents and": "False and"}),
+        Bug("assert", _CENSUS, {"if host.address in dead and": "if False and"}),
     ),
     "full-disks-cost-the-snapshot": (
         "test_a_held_snapshot_outlasts_full_disks[True-True]",
-        Bug("assert", _TIMEKEEPER, {"if not any(self._can_be_tried(each, now) for each in wanted):": "if True:"}),
+        Bug("assert", _UPLOADS, {"if not any(self.can_be_tried(each, now) for each in wanted):": "if True:"}),
     ),
     "agents-time-a-snapshot-out": (
         "test_a_held_snapshot_outlasts_full_disks[True-False]",
@@ -199,12 +196,33 @@ _BREACHES = {
     ),
     "shut-out-holders-get-for-ever": (
         "test_holders_that_call_but_reach_no_node_get_five_minutes",
-        Bug("assert", _TIMEKEEPER, {"is_due = is_awaited and": "is_due = False and"}),
+        Bug("assert", _UPLOADS, {"is_serving and self._are_holders_at_fault(now)": "False"}),
     ),
 }
 """One for each part of the rule for giving a held snapshot up, with the case that catches it."""
 BUGS |= {name: bug for name, (_, bug) in _BREACHES.items()}
 _CASES |= {name: f"test_given_up_too_soon.py::{case}" for name, (case, _) in _BREACHES.items()}
+_WRONG_CENSUSES = {
+    "one-pass-of-questions": (
+        "test_census.py::test_answers_from_before_and_after_a_snapshot_was_held_are_taken_again",
+        Bug("assert", _CHOOSER, {"and missed.sequence > count.newest_outcome": "and False"}),
+    ),
+    "only-a-mark-shows-a-held-one": (
+        "test_census.py::test_hosts_that_only_an_earlier_leader_has_told_held_get_the_minute",
+        Bug("assert", _CHOOSER, {"if may_be_mirrored and not": "if False and not"}),
+    ),
+    "a-shared-folder-counts-as-empty": (
+        "test_census.py::test_an_agent_does_not_call_its_host_empty_while_another_holds_parts_in_their_folder",
+        Bug("assert", "agent/server.py", {"each.names_in_use() <= own for": "True for"}),
+    ),
+    "keep-ignores-snapshots": (
+        "test_snapshots_of_kept_steps.py::test_keep_is_refused_rather_than_cost_a_held_snapshot",
+        Bug("assert|DID NOT", "coordinator/launch/keeping.py", {"if saves.membership.may_overwrite():": "if True:"}),
+    ),
+}
+"""Tempting versions of the census. journal/a-census-of-the-holders.md names the others."""
+BUGS |= {name: bug for name, (_, bug) in _WRONG_CENSUSES.items()}
+_CASES |= {name: case for name, (case, _) in _WRONG_CENSUSES.items()}
 _AFTERMATHS |= dict.fromkeys(["only-whole-snapshot-overwritten", "parts-not-found", "spilled-bytes-lost"], DRILLS_ALONE)
 _TESTS = Path(__file__).parents[1]
 

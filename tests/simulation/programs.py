@@ -18,7 +18,7 @@ from shardline.worker.save.outcome import Save
 from simulation.cluster import Cluster
 from simulation.history import SOUND, History, Launch, Restore, SaveCall, Version, box_of
 from simulation.loop import Process
-from simulation.snapshot_checks import check_close, check_skip, has_heir, lacks_a_seal
+from simulation.snapshot_checks import check_close, check_skip, lacks_a_seal
 from simulation.worker import Worker
 
 _DEFAULT_SECONDS = 600.0
@@ -288,9 +288,8 @@ class Job:
         finally:
             self._hear_outcomes(rank)
         if (call.status, call.heard) == ("skipped", call.began):
-            heir = has_heir(self._history, self.launch, rank.number)
             unsealed, unreleased = lacks_a_seal(self._history, rank.calls, call.began), len(worker.unreleased)
-            check_skip(self._cluster, rank.calls, in_flight, self._program.mirror, heir, unreleased, unsealed)
+            check_skip(self._cluster, rank.calls, in_flight, self._program.mirror, unreleased, unsealed)
         if is_one_in_flight and (call.status, call.heard) != ("skipped", call.began):
             self._cluster.violate("safety", "never queued", f"{version} was not skipped, though a save was in flight")
         return await worker.wait(None if action.waits else 0)

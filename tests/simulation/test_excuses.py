@@ -164,7 +164,7 @@ def test_a_stopping_agent_is_excused_only_while_it_has_the_last_copy_of_a_strand
     tell(script, Shape(domains=3, hosts=4))
 
 
-def test_a_dead_job_keeps_an_old_snapshot_only_as_long_as_a_silent_reader_has_pinned_it() -> None:
+def test_a_dead_job_keeps_no_old_snapshot_for_a_silent_reader() -> None:
     async def script(story):
         await story.begin()
         cluster, drill = story.cluster, Drill(story.cluster, story.history, MODEL)
@@ -177,9 +177,7 @@ def test_a_dead_job_keeps_an_old_snapshot_only_as_long_as_a_silent_reader_has_pi
         job.kill()
         await asyncio.sleep(50)
         assert await story.steps() == [1, 3] and not drill._holders()
-        assert cluster.excused.pop("snapshot pinned by a silent reader") == 1
-        await asyncio.sleep(50)
-        assert not drill._holders() and not +cluster.excused
+        assert not +cluster.excused
 
     tell(script, Shape(domains=3, hosts=2, pin_seconds=100))
 

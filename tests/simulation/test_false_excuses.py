@@ -31,13 +31,13 @@ def test_a_warning_of_a_slow_host_counts_only_if_it_is_true(named, is_still_slow
         assert await step_of(restart(cluster, history), history, 60) == 2
 
     warning = f"It needs host {named!r}, which is slow."
-    monkeypatch.setattr(Saves, "why_too_slow", lambda self, *_: warning * (self.ledger.run.checkpoints[-1].step == 2))
+    monkeypatch.setattr(Saves, "why_slower", lambda self, snapshot, *_: warning * (snapshot.attempt.step == 3))
     is_true = (named, is_still_slow) == ("host1", True)
     with contextlib.nullcontext() if is_true else pytest.raises(AssertionError, match="fifth promise"):
         play(script, SHAPE)
 
 
-def test_a_change_of_leader_excuses_no_pin():
+def test_a_new_leader_keeps_no_old_snapshot_for_a_paused_reader():
     async def script(story):
         await story.begin()
         drill = Drill(story.cluster, story.history, MODEL)
@@ -49,10 +49,8 @@ def test_a_change_of_leader_excuses_no_pin():
         await asyncio.sleep(5)
         job.kill()
         await asyncio.sleep(10)
-        assert drill._holders() == ["host0"]
-        reader.kill()
-        await asyncio.sleep(10)
         assert not drill._holders()
+        reader.kill()
 
     tell(script, Shape(domains=3, hosts=2))
 

@@ -15,7 +15,7 @@ from shardline.hosting import door
 from shardline.objects.opening import open_objects
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.door_api import Knock, Opened
-from shardline.protocol.peer_api import HasWork, IsWarm, Warm, Work
+from shardline.protocol.peer_api import AskHolding, IsWarm, Told, Warm
 from shardline.protocol.query_api import ListSteps, Steps
 from shardline.rpc import host_proof, host_token
 from shardline.rpc.auth.tokens import guest_token, job_token, roster_token
@@ -55,9 +55,9 @@ def test_only_a_writer_of_the_run_gets_into_its_ports(store, tmp_path):
         assert ask(job_token(token), peer, is_warm, Warm) == Warm(False)
 
         (launch,) = store.entry("run").run.launches
-        has_work, of_roster = HasWork(LaunchId("run", launch.token)), roster_token(launch.roster)
-        assert ask(of_roster, peer, has_work, Work).agent
-        assert ask(job_token(others), peer, has_work, Work) == Work()
+        census, of_roster = AskHolding(LaunchId("run", launch.token)), roster_token(launch.roster)
+        assert ask(of_roster, peer, census, Told).holding.ranks
+        assert ask(job_token(others), peer, census, Told) == Told()
 
         for known_to_strangers in guest_token(seat.key), of_roster, "guess", others, job_token(others):
             with pytest.raises(AuthenticationError):

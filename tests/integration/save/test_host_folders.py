@@ -20,7 +20,7 @@ from shardline import StagingError, UnavailableError
 from shardline.agent.save.folder import HostFolder
 from shardline.agent.save.keeping import find_parts
 from shardline.limits import ARENAS, MIB
-from shardline.protocol.peer_api import HasWork, Work
+from shardline.protocol.peer_api import AskHolding, Told
 from shardline.rpc.auth.tokens import roster_token
 from shardline.rpc.client import Client
 from shardline.rpc.host_address import folder_name
@@ -162,16 +162,16 @@ def test_an_agent_that_has_yet_to_find_the_leader_answers_for_a_dead_job_at_its_
         cluster.local.kill("coordinator-0")
     standing = find_parts(HostFolder(next((memory / "0").iterdir())))[0].description.standing
 
-    async def ask() -> Work:
+    async def ask() -> Told:
         with contextlib.closing(Client(roster_token(standing.roster))) as client, contextlib.suppress(UnavailableError):
-            return await client.call(f"{former.ip}:{former.port}", HasWork(standing.launch), Work)
-        return Work()
+            return await client.call(f"{former.ip}:{former.port}", AskHolding(standing.launch), Told)
+        return Told()
 
     with socket.socket() as placeholder:  # so that the kernel gives the port to no other test meanwhile
         placeholder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         placeholder.bind(former)
         with service(cluster, "gpu-0", memory / "0", tmp_path / "spill"):
-            eventually(lambda: run_on_new_loop(ask()).has_work)
+            eventually(lambda: run_on_new_loop(ask()).holding.copies)
 
 
 @contextlib.contextmanager

@@ -4,11 +4,14 @@ import asyncio
 
 import pytest
 
+from shardline.coordinator.launch.chooser import Count, choose
+from shardline.format.records import Attempt
+from shardline.protocol.census import Copy, Holding, Stage
 from shardline.protocol.coordinator_api import Watch
 from simulation.cases.test_epilog import kill_all
 from simulation.cases.test_from_memory import HELD, restored, snapshots_on, start
 from simulation.cases.test_late_hosts import hold_step_3
-from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, restart, step_of, warnings_of
+from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, step_of, warnings_of
 from simulation.cases.test_serving import heal
 from simulation.cases.test_slow_hosts import newest
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
@@ -17,6 +20,7 @@ from simulation.faults import next_message
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 from simulation.serverless.story import tell
+from simulation.snapshot_checks import launches_on
 
 HOSTS = ["host0", "host1"]
 
@@ -88,21 +92,16 @@ def test_a_restart_waits_for_no_host_of_the_one_rack_that_is_lost_with_the_leade
 
 def test_hosts_that_only_an_earlier_leader_has_told_held_get_the_minute():
     async def script(cluster, history):
-        def cut_off_the_others(sender, _, message):
-            if isinstance(message, Watch) and sender.machine == "host3" and 3 in snapshots_on(cluster, "host3"):
-                if any(
-                    part.status
-                    for each in cluster.living_agents()["host3"]._launches.values()
-                    for part in each.saves.own.values()
-                    if part.attempt.step == 3
-                ):
-                    cluster.network.cuts[:] = [(set(cluster.coordinators), {"host3"})]
+        def deafen_host3(sender, _, message):
+            own = (part for each in launches_on(cluster, "host3") for part in each.saves.own.values())
+            if isinstance(message, Watch) and any(part.status and part.attempt.step == 3 for part in own):
+                cluster.network.cuts[:] = [(set(cluster.coordinators), {"host3"})]
 
         hosts, actions = list(cluster.hosts), [Action("save"), Action("snapshot"), Action("snapshot", 5), FOR_GOOD]
         await outcomes(job := start(cluster, history, hosts, actions), 2)
-        cluster.taps.append(cut_off_the_others)
+        cluster.taps.append(deafen_host3)
         await asyncio.sleep(5.5)
-        cluster.taps.remove(cut_off_the_others)
+        cluster.taps.remove(deafen_host3)
         assert newest(history, job, "held") == 3
         cluster.network.cuts.clear()
         cut_off(cluster, hosts[:3])
@@ -113,6 +112,15 @@ def test_hosts_that_only_an_earlier_leader_has_told_held_get_the_minute():
         assert await step_of(new, history, 20) == 3
 
     play(script, Shape(domains=3, hosts=4))
+
+
+def test_answers_from_before_and_after_a_snapshot_was_held_are_taken_again():
+    def answer(rank, step):
+        return Holding((rank,), (Copy(Attempt(step, 0, is_snapshot=True), step, Stage.HELD, (rank,)),), True)
+
+    count = Count(2, [answer(0, 1), answer(1, 2)], {}, {0: 0, 1: 1}, newest_outcome=1)
+    assert choose(count).asks_again and not choose(count).is_final
+    assert (again := choose(count._replace(newest_outcome=2))).is_final and again.missed.sequence == 2
 
 
 def test_a_reader_that_is_frozen_delays_no_other_and_keeps_no_arena():

@@ -13,7 +13,6 @@ from simulation.cluster import Shape
 from simulation.faults import next_message
 from simulation.programs import Action
 from simulation.scenario import play
-from simulation.snapshot_checks import has_heir
 
 SHAPE = Shape(domains=3, hosts=4, pin_seconds=30)
 OLD = ["host0", "host1"]
@@ -35,7 +34,7 @@ def test_a_rescue_stays_asked_for_however_many_snapshots_follow(monkeypatch):
     play(script, SHAPE)
 
 
-def test_a_writer_that_is_lost_in_its_restore_holds_an_arena_beyond_the_next_commit(monkeypatch):
+def test_a_writer_that_is_lost_in_its_restore_costs_the_job_no_snapshot(monkeypatch):
     async def script(cluster, history):
         delay_uploads(monkeypatch, {4: 100})
         actions = [Action("save"), Action("snapshot"), Action("save", 1), *[Action("snapshot", 3)] * 3]
@@ -44,9 +43,9 @@ def test_a_writer_that_is_lost_in_its_restore_holds_an_arena_beyond_the_next_com
         start(cluster, history, ["host2"], [HELD, FOR_GOOD])
         assert await next_message(cluster, "GetBlocks", 1)
         cluster.power_off("host2")
-        assert (await outcomes(old, 6))[-1].startswith("skipped")
+        assert (await outcomes(old, 6))[3:] == ["held"] * 3
         await asyncio.sleep(SHAPE.pin_seconds)
-        assert (await outcomes(old, 8))[6:] == ["held", "committed"] and not has_heir(history, old.launch)
+        assert (await outcomes(old, 8))[6:] == ["held", "committed"]
 
     play(script, SHAPE)
 

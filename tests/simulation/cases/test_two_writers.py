@@ -19,7 +19,7 @@ from simulation.cases.test_outages import change_leader, flush
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
 from simulation.programs import Action
 from simulation.scenario import play
-from simulation.snapshot_checks import has_heir, launches_on
+from simulation.snapshot_checks import launches_on
 
 
 @pytest.mark.parametrize("changes_leader", [False, True])
@@ -57,12 +57,11 @@ def test_the_job_keeps_no_arena_for_a_writer_that_has_read_it(ending):
         assert await restored(new, history, 1) == [2, 2]
         assert await outcomes(old, 4) == ["committed", *["held"] * 3] and not keeps_step_2()
         if ending == "the job commits":
-            assert not has_heir(history, old.launch) and await flush(cluster) == 4
+            assert await flush(cluster) == 4
         elif ending == "the other dies":
             new.kill()
         await asyncio.sleep(15)
         assert not keeps_step_2()
-        assert ending != "the job commits" or not has_heir(history, old.launch)
 
     play(script, SHAPE)
 

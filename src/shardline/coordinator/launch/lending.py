@@ -119,15 +119,14 @@ class Lending:
         )
 
     def spare(self, needless: list[LeaderSave]) -> list[LeaderSave]:
-        """Return those of the snapshots that the job no longer needs which no newer job may go on from either."""
+        """Return those of the snapshots that the job no longer needs which no newer job goes on from either."""
         if self._loan and self._loan.snapshot.attempt not in self._ledger.live:
             self._loan = None
         record = self._ledger.record
-        adoptable = (
-            {each.sequence for each in rules.adoptable_snapshots(self._ledger.run, record)} if needless else set()
-        )
-        adoptable.add(record.continued if record.continued > record.committed_sequence else 0)
-        return [each for each in needless if each.sequence not in adoptable or not each.is_sound]
+        kept = {record.continued}
+        if needless and self._membership.departed:  # its restart need not read another, and no job lacks the arena
+            kept |= {each.sequence for each in rules.adoptable_snapshots(self._ledger.run, record)}
+        return [each for each in needless if not (each.is_sound and record.committed_sequence < each.sequence in kept)]
 
     async def loan(self, held: Held) -> Loan:
         """A new leader can make the manifest only once the hosts have sent their layouts again."""
