@@ -23,5 +23,5 @@ state = {"weights": Shard(weights, global_shape=(SIZE,), offset=(start,))}
 
 store = os.environ.get("SHARDLINE_STORE", "checkpoints")
 with Checkpointer(store, "first", read_only=True, **vars(options)) as ckpt:
-    step = ckpt.restore(state, "held")  # All ranks call this again whenever they want newer weights.
+    step = ckpt.restore(state, "held")  # To keep up with the job, iterate over ckpt.follow(state, held=True).
 print(f"At step {step}, weight {start} is {weights[0]}.")

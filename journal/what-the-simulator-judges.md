@@ -95,11 +95,9 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | staged snapshot needs a slow host that is left out | The same, but never for a held snapshot | It needs a part that only hosts have which a fault has slowed since the snapshot began, a restart that does without one of them, and a job with mirrors and a commit. The restart must also warn of that host. |
 | catalog lost under a snapshot | A commit out of order, but never a restart from an older step | It covers only what began before the loss. |
 | snapshot kept for an operator | A dead job's snapshot that stays in memory, since its commit would replace a kept step | The agent's ten minutes are over. |
-| snapshot pinned by a silent reader | A dead job's older snapshot that stays in memory | The catalog no longer has the pin. It needs the reader to have lost an agent. |
 | first commit of a job that has taken over | The commit of a snapshot from before a restore | It covers [one commit that the job owes](replaced-tests/a-takeovers-first-commit.md), and only if those restores have named a step, or returned that snapshot or a later one. |
 | skip after a mirror that failed | A skip with no snapshot in flight | A later snapshot is held. |
 | a silent host has not sealed the last snapshot | A skipped snapshot or save | The rank's last snapshot must have waited 5 s for "staged", and another rank must not have heard that yet. It ends 1 s after that rank does. |
-| an arena is kept for a second writer | A skipped snapshot or save | The catalog must have lent an older snapshot of the job to a newer launch that may save. It ends with the first whole snapshot after that pin. |
 | snapshot kept while a lost host may return | Memory that is not given back | The missing part is back. If the snapshot was never whole, also once 35 s have passed beyond ten minutes, or beyond the job's `save_deadline` if that is longer. |
 | stopping agent keeps a last copy | An agent that has not exited as a drill begins, and is then killed | It needs a held snapshot that lacks a part, and of which only stopping agents have another. |
 | checkpoint set aside | A dead save on a node | It needs a file in that node's `aside/` that lists the save as committed. |

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from harness import PATIENCE, eventually, in_background, split, tensor_of
 
+from integration.save.test_snapshots import snapshot
 from shardline import Admin, InvalidInputError, LaunchError, NotFoundError
 
 
@@ -40,6 +41,24 @@ def test_a_slow_follower_gets_every_step_and_keeps_the_best(store, run, caplog):
         job.each(lambda ckpt: ckpt.wait())
         job.commit(10)
         assert job.ranks[0].steps() == [4, 9, 10]
+
+
+def test_a_follower_of_held_reads_each_snapshot_once_and_has_none_committed(store, run):
+    with store.launch(run, 2) as job, store.launch(run, 3, read_only=True) as readers:
+        following = in_background((followers := Followers(readers, held=True)).next)
+        assert snapshot(job, 1) == {"held"} and following.result(PATIENCE) == 1
+        assert snapshot(job, 2, 3) == {"held"} and followers.next() == 3
+        assert job.ranks[0].steps() == []
+        following, restores = in_background(followers.next), readers.ranks[0]._protocol.member.restores_done
+        Admin(store.store).flush(run)
+        with pytest.raises(TimeoutError):
+            following.result(1)
+        assert readers.ranks[0]._protocol.member.restores_done == restores
+        job.commit(4)
+        assert following.result(PATIENCE) == 4
+        followers.loops.clear()
+        with pytest.raises(InvalidInputError, match="leave `every` out"):
+            next(readers.ranks[0].follow({}, 2, held=True))
 
 
 def test_one_rank_keeps_its_step_though_the_others_have_gone_on(store, run):

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from open_bugs import beside_a_control, demand
+import pytest
 
 from shardline.coordinator.launch.membership import Membership
 from simulation.cases.test_from_memory import HELD, start
@@ -76,7 +76,7 @@ def test_a_reader_gives_up_the_silent_hosts_of_a_job_that_lives_on():
     play(script, SHAPE)
 
 
-def test_a_writer_s_loan_lasts_until_the_voters_have_its_end(monkeypatch):
+def test_a_job_skips_nothing_while_slow_voters_store_the_end_of_a_writer_s_loan(monkeypatch):
     async def script(cluster, history):
         delay_uploads(monkeypatch, {2: 100})
         actions = [Action("save"), SNAPSHOT, SNAPSHOT, SNAPSHOT, Action("snapshot"), Action("snapshot", 3), FOR_GOOD]
@@ -90,12 +90,12 @@ def test_a_writer_s_loan_lasts_until_the_voters_have_its_end(monkeypatch):
         await asyncio.sleep(0.2)
         for rank in job._ranks:
             rank.process.resume()
-        assert [each.split()[0] for each in (await outcomes(job, 6))[3:]] == ["held", "skipped", "held"]
+        assert [each.split()[0] for each in (await outcomes(job, 6))[3:]] == ["held"] * 3
 
     play(script, SHAPE)
 
 
-@beside_a_control("are_nodes_down", False, True, reason="The loan lasts until the voters have stored its end.")
+@pytest.mark.parametrize("are_nodes_down", [False, True])
 def test_a_job_holds_snapshots_if_the_nodes_go_down_as_a_writer_s_loan_ends(monkeypatch, are_nodes_down):
     async def script(cluster, history):
         delay_uploads(monkeypatch, {2: 100})
@@ -105,6 +105,6 @@ def test_a_job_holds_snapshots_if_the_nodes_go_down_as_a_writer_s_loan_ends(monk
         assert await heir.changed.until(lambda: heir.action > 0, 20)
         for name in cluster.nodes if are_nodes_down else ():
             cluster.kill(name)
-        demand((await outcomes(job, 6))[3:] == ["held"] * 3, "The job has skipped snapshots.")
+        assert (await outcomes(job, 6))[3:] == ["held"] * 3
 
     play(script, SHAPE)
