@@ -125,7 +125,7 @@ def test_answers_from_before_and_after_a_snapshot_was_held_are_taken_again():
 
 def test_a_reader_that_is_frozen_delays_no_other_and_keeps_no_arena():
     async def script(cluster, history):
-        await outcomes(job := start(cluster, history, HOSTS, [Action("save"), *[Action("snapshot", 2)] * 30]), 2)
+        await outcomes(job := start(cluster, history, HOSTS, [Action("save"), *[Action("snapshot", 3)] * 30]), 2)
         frozen = start(cluster, history, ["host2"], [HELD], read_only=True)
         assert await next_message(cluster, "GetManifestHeader", 5)
         frozen._ranks[0].process.pause()
