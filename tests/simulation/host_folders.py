@@ -7,6 +7,7 @@ import secrets
 import shutil
 import tempfile
 import weakref
+import zlib
 from pathlib import Path
 
 from shardline.agent.save.folder import HostFolder
@@ -45,6 +46,11 @@ class _Folder(HostFolder):
         self._full, self._locks = full, dict[int, str]()
         """The path of each descriptor that the agent has locked and not given to a worker. It may be closed by now."""
         agent.on_death.append(self._unlock)
+
+    @property
+    def digest(self) -> int:
+        """The root's name is no part of the seed."""
+        return zlib.crc32(self.path.name.encode())
 
     def free_bytes(self) -> int:
         return 0 if self.path.name in self._full else 1 << 40

@@ -158,6 +158,8 @@ def _party_of(launch: HostLaunch) -> Party:
         is_alone=any(each.is_alone for each in members),
         timeout=min((each.timeout for each in members), default=0),
         is_joining=any(not (each.member.epoch or each.refusal) for each in launch.present()),
+        is_starting=any(not (each.member.read_only or each.member.restores_done) for each in launch.present())
+        and not launch.saves.endings.past.furthest,
         is_fenced=bool(view and view.fenced),
         takes_snapshots=bool(view and (view.snapshots or view.snapshot_commit)),
         is_hindered=bool(view and view.hindrance),

@@ -123,6 +123,17 @@ def test_answers_from_before_and_after_a_snapshot_was_held_are_taken_again():
     assert (again := choose(count._replace(newest_outcome=2))).is_final and again.missed.sequence == 2
 
 
+def test_a_reader_gets_the_held_snapshot_while_the_job_uploads_a_later_save():
+    async def script(cluster, history):
+        await outcomes(job := start(cluster, history, HOSTS, [Action("snapshot"), Action("save", 1), FOR_GOOD]), 1)
+        cluster.network.cuts.append((set(HOSTS), set(cluster.nodes.values())))
+        await asyncio.sleep(2)
+        assert await restored(start(cluster, history, ["host2"], [HELD], read_only=True), history, 2) == [1]
+        job.kill(), heal(cluster)
+
+    play(script, Shape(domains=3, hosts=3))
+
+
 def test_a_reader_that_is_frozen_delays_no_other_and_keeps_no_arena():
     async def script(cluster, history):
         await outcomes(job := start(cluster, history, HOSTS, [Action("save"), *[Action("snapshot", 3)] * 30]), 2)
@@ -154,11 +165,12 @@ def test_a_dead_reader_s_pin_ends_on_time_however_often_the_leader_changes():
     play(script, Shape(domains=3, hosts=3, pin_seconds=150))
 
 
-def test_a_restart_takes_the_lead_from_a_host_whose_storage_is_slow():
+@pytest.mark.parametrize("seconds", [0, 40])
+def test_a_restart_takes_the_lead_from_a_host_whose_storage_is_slow(seconds):
     async def script(story):
         job, leader, others, spare = await hold_step_3(story)
         story.cluster.slow_mounts[leader] = 6
-        await asyncio.sleep(40)
+        await asyncio.sleep(seconds)
         job.kill()
         await story.finish(new := story.job(Action("restore"), ranks=3, hosts=[*others, spare]), 10)
         assert story.restored(new) == [3] * 3

@@ -11,7 +11,6 @@ import asyncio
 import contextlib
 import logging
 import math
-from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import Any, Self, TypeVar
 
@@ -60,7 +59,7 @@ class LogRecords:
         self._turn_seconds = 0.0
         """How long the last turn took."""
         self._lock = asyncio.Lock()
-        self._looks = deque([0.0, 0.0], maxlen=2)
+        self._look_seconds = 0.0
         self._readers: list[_Waiting] = []
         self._waiting_since = math.inf
         self._look_with_others = SharedCheck(self._look, background)
@@ -86,8 +85,8 @@ class LogRecords:
 
     @property
     def look_seconds(self) -> float:
-        """How long it takes to read the newest record. One slow look says little."""
-        return min(self._looks[-1], max(self._looks[0], self.seconds_waited))
+        """How long it has last taken to read the newest record, or the storage has been keeping it waiting."""
+        return max(self._look_seconds, self.seconds_waited)
 
     def run(self, name: str) -> Run:
         if name != self._log.run:
@@ -223,7 +222,7 @@ class LogRecords:
     async def _is_newest(self, entry: Entry) -> bool:
         async with self._asking():
             self._take(newest := await self._log.newest(), is_ours=False)
-            self._looks.append(self.seconds_waited)
+            self._look_seconds = self.seconds_waited
         self._require_going_on()
         return (newest.origin, newest.number) == (entry.origin, entry.number)
 
