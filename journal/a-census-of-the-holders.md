@@ -4,9 +4,9 @@
 
 **The idea.** A restart takes a *census*. It asks each host of the old launch which parts it has, and a pure function gives the newest whole snapshot, the last commit, or "wait for these hosts".
 
-Before any product code changes, that function runs as a shadow in the simulator, beside the leader, and each difference is explained. It is `tests/simulation/census/chooser.py`, of about 125 lines. `shadow.py` gives it what hosts could have answered at that moment, and `differences.py` sorts the results. `python -m simulation.census 200` runs it from `tests/`, and exits with an error for a difference that has no class.
+Before any product code changed, that function ran as a shadow in the simulator, beside the leader, and each difference was explained. It had about 125 lines, and was given what hosts could have answered at that moment. [The second half of this page](#the-census-decides) is about the product's.
 
-## Results
+## Results of the shadow
 
 | Restores | 600 seeds of storms | 200 of snapshot drills |
 |---|---|---|
@@ -45,3 +45,51 @@ In 200 seeds with no servers, 772 of 870 restores got the same step, and 44 fell
 4. A pin stays tentative until all ranks have read.
 
 **What this does not show.** The shadow reads the hosts' state directly, so it measures no message and no failure of the asking itself. The table was made before the last small changes to the classes.
+
+## The census decides
+
+| File in `coordinator/launch/` | Job |
+|---|---|
+| `census.py` | Asks the hosts, and counts each one's silence. |
+| `chooser.py` | The pure function. |
+| `rescue.py` | One wait for restores, listings and `flush`. It repeats the census, has the best snapshot committed, and gives up what is missed. |
+| `errands.py` | Keeps that wait between the requests of a caller that has no launch. |
+
+They replace `timekeeper.py`, `missing.py`, `search.py`, `choice.py` and the old `rescue.py`.
+
+- **An answer is a `Holding`:** the ranks that a host speaks for, its copies, and its mark. It does not say where a copy lies or which agent made it, so a part that a new agent finds on a disk is one more copy. The chooser takes only unions and maxima over answers, apart from asking whether every witness has a part. So a group can merge them.
+- **A host that calls answers in its next `Watch`.** A new connection to each of 4,096 hosts for each restore would cost more than the restore. Only hosts that do not call are asked at their recorded address.
+- **The record has each host's first rank, address, name, rack and memory folder.** The racks let a new leader see that one lost rack cannot have had both copies of a part, so it waits for none of its hosts. The name and the folder let another agent of the host say that a dead one has left nothing. It does not say so while any part or any living worker in that folder is another agent's.
+- **The leader's own knowledge is one more answer,** with no parts. Without it, a job that died with its agents just after a commit would cost a minute on other hosts, where the leader knows that nothing was left.
+- **The pin's write records what a restart has given up.** A launch whose hosts return with a snapshot takes that back.
+
+### Readers
+
+- A live job keeps no arena for a reader or a second writer. A reader that loses three snapshots has one committed, and reads it from the holders while they upload it.
+- `describe` and `pin` cannot turn to another step. With no lent arena they would have raised whenever a snapshot was held during the read. Committing at once would have churned the storage, so the job commits such a snapshot only when it would otherwise free it, in the arena that commits have anyway.
+- In a folder or a bucket, all changes of read-only launches that wait share one record. Changes of jobs do not share one, since some of their rules look at what the leader has published, and would miss an earlier change of the same batch.
+- A rescue gives way on a host's link only while a launch that may save is reading.
+
+### Wrong versions, and the planted bugs that show them
+
+| Tempting version | Planted bug |
+|---|---|
+| No leader's mark | `only-whole-snapshot-overwritten`, `only-a-mark-shows-a-held-one` |
+| One pass of questions | `one-pass-of-questions`, which only a case of the pure function finds |
+| Mirrors before the step is whole | None. A host seals only for a plan, so no small edit makes it mirror early. |
+| Nothing is recorded | `no-fencing`, `rewind-keeps-snapshots`, `two-steps-from-memory` |
+| A restart takes whatever it finds | `new-leader-awaits-no-hosts`, `silent-holders-get-ten-seconds`, `a-shared-folder-counts-as-empty` |
+| Operators ignore snapshots | `keep-ignores-snapshots` |
+
+### What went wrong on the way
+
+- A worker that a new leader had only heard of counted as heard 3 s ago. A wait that had begun earlier then took a hung job for a running one. The old code hid that by beginning its wait anew.
+- The chooser's best may be a save that a reader does not wait for. The reader then went to the last commit, and past the held snapshot. One drill in 100 showed it, through `flush`. Such saves are now left out of the census.
+- A restart that judged the old leader's storage only as it joined missed storage that became slow in the same second. It now keeps looking until its first restore has ended.
+
+### What it has not done
+
+- **The folder has shrunk by 4%, and not by a fifth.** The leader still needs each part's holders to have it mirrored, uploaded and read, so `barrier.py` and `mirroring.py` stay until groups merge the hosts' reports. The five minutes, slow hosts and saves in flight are rules that a census does not remove.
+- `keep`, `copy` and `import` decide within a write to the record, and so still go by what the hosts have reported.
+- If any host is silent, a lost held snapshot costs the minute, even when that host had no copy of the missing part. The record does not say who mirrors whom.
+- A holder whose key has expired can be asked, but cannot upload. A restart on other hosts would have to read it without that host calling a leader.

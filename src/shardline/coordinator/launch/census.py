@@ -9,6 +9,7 @@ import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from itertools import islice
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.membership import Membership
@@ -81,11 +82,11 @@ class Census:
         return given + [Holding((host.rank,)) for host in emptied if self.searched_at >= since]
 
     def absent(self, record: Launch, answers: Sequence[Holding]) -> list[int]:
-        """The hosts that have not answered. If the record names none, the first that is missing stands for all."""
+        """The hosts that have not answered. Of the ranks that the record does not place, the first stands for all."""
         covered = {rank for each in answers for rank in each.ranks}
-        missing = (rank for rank in range(record.world_size) if rank not in covered)
-        recorded = [each.rank for each in hosts.recorded(record)] or [next(missing, 0)]
-        return [rank for rank in recorded if rank not in covered]
+        if (recorded := [each.rank for each in hosts.recorded(record) if each.rank not in covered]) or self._emptied:
+            return recorded
+        return list(islice((rank for rank in range(record.world_size) if rank not in covered), 1))
 
     def count_silence(self, absent: Iterable[int], streak: Streak, now: float) -> None:
         """Add the time for which that wait has just been served, unless another wait has added it."""
