@@ -227,8 +227,7 @@ class Restores:
                 return None
             if record.adopted or saves.membership.are_workers_failing(record.world_size, now):
                 return None
-            is_there = not self._membership.are_workers_failing(self._ledger.record.world_size, now)
-            if is_there and not saves.schedule.is_requested:
+            if not saves.schedule.is_requested:
                 saves.schedule.request(lost.sequence, False, now)
             return saves
         return None
