@@ -76,7 +76,6 @@ def test_another_run_s_commits_do_not_begin_the_wait_for_a_lost_host_anew():
         job.kill()
         new = Job(cluster, history, MODEL, Program([Action("restore")], 1))
         assert await new.changed.until(lambda: new.is_over, 45) and history.restores[-1].version.step == 2
-        rescued_at = max(each.time for each in history.commits if each.launch is job.launch)
-        assert cluster.loop.now - rescued_at < 7
+        assert history.restores[-1].ended - history.restores[-1].began < LOST_HOST_SECONDS + 3
 
     play(script, Shape(domains=3, hosts=2))
