@@ -1,3 +1,63 @@
 # Encrypted by default
 
 **Problem.** Weights crossed the network in clear text unless an operator made certificates. With them, [TLS ran on top of the tags](tls-on-threads.md), needed the system's `libssl.so.3`, and cost 44% of a restore's rate.
+
+## The design
+
+The server greets in clear text, so that other releases can name the mismatch. TLS 1.3 follows, with a certificate that the server's process has just made and that nobody checks. The client proves the token, and the server proves it and signs. Each of those covers the greetings and the session's exported secret (RFC 9266), so a proof is worthless in any other session. That replaced our own key exchange, the tags, the mask on a write key and the client's last frame.
+
+A user's certificates are now only a second lock. Proofs used to be bound to the server's certificate, so whoever shared it could sit in the middle and read a first request. That is gone too.
+
+| Where TLS could come from | What came of it |
+|---|---|
+| The system's `libssl.so.3` | Slim images and older systems lack it. Debian 12's 3.0 encrypts 2.4 GB/s on a core, since it uses no wide AES instructions. |
+| The OpenSSL inside Python's `ssl` | If that is linked statically, C cannot call it. It is also the same old release on most systems. |
+| **The OpenSSL inside `cryptography`** | Chosen. It is a dependency already and is loaded anyway, and it encrypts about 8 GB/s on a core. [We had thought](the-pump.md#what-was-tried) that C cannot call it, but its bindings for pyOpenSSL give each function's address. |
+| TLS's records made by ourselves, straight from the arena | Not built. It would spare five copies, but no AES-GCM is within C's reach, so it would be cryptography of our own. |
+
+The risk is that those bindings are no public interface. We call only what pyOpenSSL needs too, and a missing function fails at import.
+
+| Ran the tests of links and of TLS | OpenSSL |
+|---|---|
+| Python 3.11, `cryptography` 51's wheel | 4.1, in the wheel |
+| conda's Python 3.13, with conda-forge's `cryptography` 50 | 3.6, shared |
+| ... with the wheel of 50.0.0, the oldest that we allow | 4.0, in the wheel |
+| Python 3.11 with `_ssl` and `_hashlib` linked statically, and `libssl` and `libcrypto` hidden. The tests that need the `openssl` command were left out. | 4.1, in the wheel |
+
+Smaller choices:
+- **OpenSSL sees only memory,** and the pump makes the system calls, for 256 KiB at a time. It takes a whole message or none of it, so a cancelled keepalive no longer leaves half a frame.
+- **Progress is counted at the socket.** A record of 16 KiB takes seconds on a starved link, and its peer must not look silent meanwhile.
+- **Loopback is encrypted too.** A user who forwards a port would otherwise read everything, and one rule needs no guess.
+- **`SHARDLINE_TLS=off` takes only payloads out of TLS,** and only if both ends have it. So there is one handshake, and the tags could go. Checksums still catch damage, but no longer forgery.
+- **The certificate is written in DER by hand,** since `cryptography.x509` takes 60 ms to import. The first context costs 3 ms.
+- **A connection is replaced after 256 GiB,** since the bindings cannot update a key.
+- The bindings cannot limit the size that a stranger claims for its certificates, so that is OpenSSL's 100 KiB in place of our 32. It matters only with `SHARDLINE_TLS`.
+
+## What a byte costs
+
+These are CPU seconds a GB, from single runs of `benchmarks.speed.data_path` with 2 GiB on four cores of a busy machine. They include the workers' copy of 0.23.
+
+| | From a peer | From nodes | A save |
+|---|--:|--:|--:|
+| Tags, in clear text | 1.31 | 2.38 | 3.49 |
+| TLS in their place | 1.49 | 2.32 | 3.87 |
+| ... and fragments that arrive in place | | 2.06 | |
+| `off` | 1.03 | 1.63 | 3.14 |
+| ... and fragments that arrive in place | | 1.44 | |
+
+**Fragments arrive in place.** The pump scatters each data fragment's cells straight into the window, and their trailers aside, so a restore from healthy nodes decodes nothing and needs no buffer. The tags had stood in the way of that. If a node fails or lags, its request is ended, what has arrived is copied out, and the decoder goes on as before.
+
+Of the two ends' 1.2 s for an encrypted GB, the cipher takes 0.24, and OpenSSL's copies and its work for each record about 0.3 more than the plain way has.
+
+| Tried with `benchmarks.speed.link`, twice each | The receiver | The sender |
+|---|---|---|
+| As it is | 0.54, 0.52 | 0.62, 0.59 |
+| Prefetching the next record's bytes: all in order / four pages in turn / each page's head | | 0.64, 0.63 / 0.63, 0.63 / 0.59, 0.60 |
+| Prefetching where it lands | 0.52, 0.51 | |
+| Slices of 64 / 128 / 512 KiB | 0.54, 0.55 / 0.54, 0.56 / 0.52, 0.58 | 0.61, 0.62 / 0.59, 0.61 / 0.60, 0.62 |
+
+None was kept. OpenSSL no longer frees its buffers after each record of a payload, which the profile had put at 3%, but that did not show beyond the noise either.
+
+## What a handshake costs
+
+On those busy cores, with 4,096 clients at once, a handshake and a first call cost the server 1.3 ms where they cost 0.75. TLS itself takes 0.43 ms there and 0.67 at the client. P-256 for the certificate or for the exchange was no cheaper. A later call costs what it did. While all shake hands at once, the server takes 55 to 61 kB for each, where it took 11.

@@ -87,6 +87,8 @@ class Connection:
         if self._ahead:  # these plain bytes would be mistaken for ones that came through TLS
             raise ConnectionError("the peer spoke out of turn")
         self._stop_listening()
+        if is_server:  # A session takes 40 kB, which a client that says nothing need not have.
+            await self._until_ready(select.POLLIN)
         self._stream.begin_tls(context, is_server)
         while True:
             with contextlib.suppress(BlockingIOError):
