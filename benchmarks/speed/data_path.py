@@ -34,8 +34,9 @@ from shardline import Checkpointer, Shard
 from shardline.bench.job import own_store, unwind_on_signals
 from shardline.rpc.host_channel import agent_pid, stop_agent
 from shardline.rpc.window import PACKET_BYTES_MAX
+from shardline.tiers.interface import FETCHES_AT_ONCE
 
-WORKERS = STREAMS = 8
+WORKERS = 8
 ROW = np.arange(1 << 17)
 """It has 1 MiB."""
 
@@ -93,20 +94,20 @@ def workers(store: str, mib: int, **place: Any) -> Iterator[tuple[Order, list[in
 
 
 @contextmanager
-def raw_tcp(mib: int) -> Iterator[Callable[[], object]]:
+def raw_tcp(mib: int, streams: int) -> Iterator[Callable[[], object]]:
     def move(number: int) -> None:
         sock, buffer = ends[number], buffers[number].data
         while buffer:
             buffer = buffer[sock.recv_into(buffer, 0, socket.MSG_WAITALL) if number % 2 else sock.send(buffer) :]
 
-    ends, buffers = [], np.ones((2 * STREAMS, (mib << 20) // STREAMS), np.uint8)
+    ends, buffers = [], np.ones((2 * streams, (mib << 20) // streams), np.uint8)
     with (
         socket.create_server(("127.0.0.1", 0)) as listener,
-        ThreadPoolExecutor(2 * STREAMS) as pool,
+        ThreadPoolExecutor(2 * streams) as pool,
         ExitStack() as stack,
     ):
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, PACKET_BYTES_MAX)
-        for _ in range(STREAMS):
+        for _ in range(streams):
             ends += map(stack.enter_context, (socket.create_connection(listener.getsockname()), listener.accept()[0]))
         yield lambda: list(pool.map(move, range(len(ends))))
 
@@ -127,6 +128,7 @@ def main(
     parent: Annotated[Path | None, typer.Option("--dir", help="Where the store's temporary folder goes.")] = None,
     congestion: Annotated[str, typer.Option(help="TCP's congestion control, if not the machine's own.")] = "",
     tls: bool = True,
+    streams: Annotated[int, typer.Option(help="Of raw TCP.")] = FETCHES_AT_ONCE,
 ) -> None:
     def measure(way: Way, roles: Roles, job: Callable[[], object], order: Order = lambda _: None) -> None:
         rates, costs, gb = [], [], (mib << 20) / 1e9
@@ -166,7 +168,7 @@ def main(
                 order("save")
         restore(Way.OWN, "writer", {})
         if Way.RAW in chosen:
-            with raw_tcp(mib) as job:
+            with raw_tcp(mib, streams) as job:
                 measure(Way.RAW, {"raw": [os.getpid()]}, job)
             del job
         restore(Way.PEER, "other", {"peer": agent_of("writer")})
