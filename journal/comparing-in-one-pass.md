@@ -70,6 +70,21 @@ The step is scrambled, since with `step % 16` a job that takes a snapshot at eve
 
 It is off, because the store commits whichever snapshot is newest when a commit is due or the job dies. A worker cannot know that at the call, and the rest of its bytes are gone afterwards. So such a commit may mix replicas that have drifted since their last turn.
 
+## A day
+
+This is one run of `lost_time replicas --ranks 4 --replica-gb 2.5` on four cores of a **busy** Xeon. A GB of replicas stalled a rank for 108 ms, or 8.4 in turns, and added 0.9 ms to the call with `overlap`. The path for devices added 18.9 ms to a step, with CPU tensors standing in for 800 on a device.
+The 40 s for failures and the host's call of 22 ms are the recorded ones. The device's 4,000 GB/s are assumed.
+
+| The first target, with 26 GB of replicas on a rank | Seconds lost a day |
+|---|--:|
+| On an accelerator | 155 |
+| On an accelerator, in turns | 129 |
+| In the host's memory | 237 |
+| ... without `overlap` | 13,370 |
+| ... without `overlap`, in turns | 2,128 |
+
+On an accelerator the host's share of the call decides it. It would have to be 6.2 ms for 100 s, and 7.7 ms for 80 s in turns.
+
 ## Naming the rank
 
 The leader groups the holders of each box that differs by their fingerprints. If each such box has a majority, the error names the other ranks and their hosts, and does not suggest `may_differ`. Two replicas have no majority.
