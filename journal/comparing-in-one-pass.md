@@ -100,3 +100,4 @@ A state of only float8 paid 7 to 10% of a commit for [its figures](the-last-soun
 | **And measured from the source before the copy, with the prefetch** | **295** | **199** | **209** | **181** |
 
 To measure from the source had lost before. With the prefetch, the arithmetic hides the wait for memory, and the copy then reads from the cache.
+In one run of `benchmarks.speed.figures` with 500 MB on that busy machine, float8 then paid 2.9% of a commit to a disk. Single commits varied by a fifth, so that does not yet prove the limit of 5%.
