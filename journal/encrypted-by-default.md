@@ -61,3 +61,35 @@ None was kept. OpenSSL no longer frees its buffers after each record of a payloa
 ## What a handshake costs
 
 On those busy cores, with 4,096 clients at once, a handshake and a first call cost the server 1.3 ms where they cost 0.75. TLS itself takes 0.43 ms there and 0.67 at the client. P-256 for the certificate or for the exchange was no cheaper. A later call costs what it did. While all shake hands at once, the server takes 55 to 61 kB for each, where it took 11.
+On the quiet machine below, the server's 0.65 ms became 1.03. So 4,096 hosts cost a leader 1.6 s more for each connection that all of them make, which is one more reason for them to call through their groups.
+
+## On a quiet machine
+
+These are single runs on one AMD EPYC with 32 cores, from a trial with the numbers below as switches. "Before" is 0cc60e66, with tags and in clear text.
+
+| 6 GiB in memory, with CUBIC: GB/s (CPU seconds a GB) | From a peer | From nodes |
+|---|--:|--:|
+| Raw TCP, with 8 streams | 12.3 (0.71) | |
+| Before | 6.5 (1.51) | 3.5 (2.03) |
+| TLS, with 8 streams | 5.3 (2.21) | 4.0 (2.80) |
+| ... with 16 extents at once | 7.0 (2.49) | |
+| `off`, with 8 streams | 7.9 (1.16) | 3.9 (1.73) |
+| ... with 16 extents at once | 8.4 (1.43) | |
+
+TLS costs each end 0.55 s a GB on this processor, and 0.25 on the busy machine's Xeon. A stream moves what one core can seal or open, so **more streams buy the rate back,** though not the CPU. A host now has 16 slots and asks its peers over up to 14 streams. It gets that many only while its requests end quickly, so a slow link has as few as before.
+
+| Milliseconds, for 4 GB on two hosts | Each try |
+|---|---|
+| A snapshot until it is held: before | 640, 710, 648, 673, 671 |
+| ... TLS, with 8 pieces at once | 718, 723, 685, 809, 717 |
+| ... **with 16,** and with 16 threads for the checksums, which gained little and were not kept | 668, 669, 630, 652, 655 |
+| A cold restore from nodes, in place, with 5 slots for pairs as before | 1,712, 1,691, 1,728 |
+| ... **with 8,** which take less memory than 5 with their buffers did | 1,441, 1,423, 1,413 |
+| ... with 12, and 12 reads at once | 1,305, 1,405, 1,350 |
+| Plain reads of as many bytes | 910, 840 |
+
+Arriving in place gained no time by itself. It freed the memory for more slots, and those did. A restore that must decode can now take 16 extents' memory where it took 10.
+
+A snapshot's 650 ms are 150 until it is planned, 90 for its checksums, and 400 on the link. The floor of 200 would need the first two to overlap with the third, which was not built.
+
+A first commit took 2,053 ms, where plain writes of its bytes and parity take 1,445. The upload began at 140 ms, the first section was written at 307, and the disk then took 3.5 GB/s, [as before](fewer-requests.md#why-plain-writes-are-faster-than-a-commit). Nothing was changed for it. The second commit took 8.9 s, as this kind of machine's disk makes it.
