@@ -121,14 +121,15 @@ BENCHMARKS = {
         Goal("A commit to nodes, of the speed of plain writes", field("of_plain", name="commit"), least=0.9),
     ),
     "data_path": Benchmark(
-        "speed.data_path --dir /dev/shm --congestion cubic",
-        Goal("A restore from a peer, of raw TCP with CUBIC", _PEER_OF_RAW, least=0.6),
+        "speed.data_path --dir /dev/shm --congestion cubic --no-tls",
+        Goal("A restore from a peer in clear text, of raw TCP with CUBIC", _PEER_OF_RAW, least=0.6),
     ),
-    "data_path_bbr": Benchmark(
-        "speed.data_path --dir /dev/shm --congestion bbr --way raw --way peer"
-        " && python -m benchmarks.speed.data_path --dir /dev/shm --congestion bbr --way peer --no-tls",
-        Goal("A restore from a peer, of raw TCP with BBR", _PEER_OF_RAW, least=0.8),
-        Goal("... with TLS, of the rate without", growth(field("GB/s", way="peer")), least=0.7),
+    "data_path_tls": Benchmark(
+        "speed.data_path --dir /dev/shm --congestion cubic --way peer --way nodes --no-tls"
+        " && python -m benchmarks.speed.data_path --dir /dev/shm --congestion cubic --way peer --way nodes",
+        Goal(
+            "An encrypted restore from a peer, of the rate in clear text", growth(field("GB/s", way="peer")), least=0.8
+        ),
     ),
     "mirror": Benchmark(
         "speed.mirror --size 6GB --bare",

@@ -1,7 +1,7 @@
 """TLS 1.3 from the OpenSSL that `cryptography` brings, so it does not matter how Python itself was built.
 
 Python's `ssl` module moves one record of 16 KiB in each call, which holds a process to what one core can encrypt. The
-OpenSSL of many systems is also four times as slow. pyOpenSSL rests on the same bindings, and on each call made here.
+OpenSSL of many systems is also three times as slow. pyOpenSSL rests on the same bindings, and on each call made here.
 journal/encrypted-by-default.md has the figures.
 """
 

@@ -15,9 +15,9 @@ from shardline.rpc.auth.certificate import throwaway_certificate
 # The first variable names a folder of certificates, which all ends must then have as well as the token. The second
 # gives etcd another authority, which is needed only where jobs can reach an etcd that you started yourself.
 TLS_VARIABLE, ETCD_TLS_VARIABLE = "SHARDLINE_TLS", "SHARDLINE_ETCD_TLS"
-# In place of a folder, this sends payloads in clear text to an end that has it too. That spares each end about 0.2 s of
-# CPU a GB, but whoever can watch the network then reads checkpoints, and whoever can change packets forges them. Use it
-# only if you trust the network and every user of its machines. See journal/encrypted-by-default.md.
+# In place of a folder, this sends payloads in clear text to an end that has it too. That spares each end 0.25 to 0.55 s
+# of CPU a GB, but whoever can watch the network then reads checkpoints, and whoever can change packets forges them. Use
+# it only if you trust the network and every user of its machines. See journal/encrypted-by-default.md.
 OFF = "off"
 CHEAP_GROUP = "prime256v1"
 """A server must name its groups, or a stranger could choose a costly one. Python's `ssl` takes only one, and all
