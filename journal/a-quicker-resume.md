@@ -55,6 +55,8 @@ Under HSDP the workers write 24 GB. At the 40 GB/s that a stall copies, that is 
 
 A box is checked once for each kind and not for each name. Shared memory is ruled out in columns, so that only suspects get a `Span`. A flat state is walked once, a tensor skips the tests for branches, and no walk sets off a collection, which took 200 ms whenever it came. Objects still load with the collector on, since a loader may skip batches for minutes. An agent matches its ranks' equal lists of tensors once, which was a fifth of its planning.
 
+With 1 GiB in 900 tensors on nodes, in two alternating runs with all changes since 8150225a, a module with its optimizer went from 588 and 715 ms to 453 and 466. NumPy's went from 400 and 420 to 269 and 278, so the gap is still 1.7 times.
+
 **The save's `Locator` was not used.** Its columns are cheap because they are kept from the last call, and a restore is a process's first. Working them out costs what the template's own Shards do.
 What remains with 16 ranks is flat too: 270 ms in the worker and for two small reads, 140 for the agent's plan, 35 for the bytes and 55 for the first save's plan, against a stall of 42.
 
