@@ -20,6 +20,7 @@ Until then it stages them whole, which is always right, since the planner uses t
 
 A thread makes the offers and counts them, for a minute after each call. The first version waited up to a second in the call, which broke the promise that a save waits for no other process.
 So the first snapshot is whole. No other arena is reserved at that size, and the large one is replaced when it is next used.
+Its pages are given back then, since otherwise the host still seemed to have 7 times the unique bytes. With four ranks on a busy machine, the arenas now peak at 5 times, and settle at 3.
 
 **Why stand-ins failed.** An independent tester had rank 0 swap in its averaged weights and save them alone. The others stood in with their own weights, so the save failed and blamed rank 0's accelerator. With `compare_in_turns`, such a snapshot was held, and restored to a mix.
 No protocol can mend that afterwards, since rank 0 has staged only its part. It also failed if the others had dropped their wrapper, and names that changed left stand-ins for ever.

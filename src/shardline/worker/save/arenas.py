@@ -154,6 +154,8 @@ class ArenaSlot:
     def _arena_of(self, size: int) -> Arena:
         self._stop_touching()
         if (arena := self._arena) is None or not self._will_do(arena, size):
+            if self.may_be_too_large:
+                self.free()  # The agent may have it mapped for long.
             self._arena = arena = None
             arena = _allocate(size + _SPARE_BYTES, self._rank, self._files)
             self._arena, self._touched_bytes, self.may_be_too_large = arena, 0, False
