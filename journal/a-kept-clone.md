@@ -18,16 +18,16 @@ With 64 replicas a rank stored 1/64 of its bytes, but cloned, fetched and hashed
 
 ## The figures
 
-`benchmarks/speed/device_calls.py` sends CPU tensors through this path. These are three alternating runs on three cores of a busy machine, in ms. The goals are 8 and 20 added.
+`benchmarks/speed/device_calls.py` sends CPU tensors through this path. These are three alternating runs of 11 snapshots on 32 idle cores, in ms. **The goals of 8 and 20 added are missed.**
 
 | Tensors | | Added to a step | CPU in the call | CPU on other threads |
 |--:|---|---|---|---|
-| 800 | Before | 37, 36, 28 | 10.2, 8.9, 7.7 | 12.9, 12.3, 11.0 |
-| 800 | After | 9.6, 11.4, 11.1 | 7.3, 6.5, 6.7 | 2.6, 2.6, 2.4 |
-| 3,400 | Before | 140, 132, 90 | 41, 37, 23 | 48, 44, 30 |
-| 3,400 | After | 28, 28, 21 | 25, 23, 17 | 2.7, 2.8, 2.4 |
+| 800 | Before | 27.2, 25.6, 22.2 | 6.3, 6.2, 6.0 | 13.2, 8.9, 9.2 |
+| 800 | After | 16.9, 8.7, 9.7 | 6.6, 4.7, 5.3 | 3.1, 2.2, 3.0 |
+| 3,400 | Before | 129, 116, 74 | 26.0, 25.2, 22.7 | 42, 31, 28 |
+| 3,400 | After | 21.9, 24.5, 26.1 | 17.6, 17.3, 17.8 | 2.8, 3.9, 3.3 |
 
-About half of what is left is `Locator._read`, which asks each tensor eleven questions. Keeping the lists of sources saved about 3 ms of 27 with 3,400 tensors.
+About half of what is left is `Locator._read`, which asks each tensor eleven questions. Keeping the lists of sources saved about 3 ms of 27 with 3,400 tensors, by the profile of a busy machine.
 
 ## What else was weighed
 
@@ -53,6 +53,7 @@ About half of what is left is `Locator._read`, which asks each tensor eleven que
 | Loans, with each block read aside and then copied to the window | 359 | 484 |
 | Loans, with each block read and checked in the window, as now | 401, 484 | 422 |
 
+On 32 idle cores one rank took 304, 324 and 306 with no loans, and 350, 365 and 379 with them. A trial with eight ranks was cut off by its time limit, so the case that matters most is not measured.
 With the CPU standing in for the device's copy, `device_restore.py` fell from 1.8 to 1.3 GB/s with the first kind of loan, since the agent no longer works beside a lone worker. The agent's CPU time halves, which should count where eight ranks share it. Loans also bring a device the direct reads from a folder, which were not timed.
 
 **The arena is touched after the restore has returned.** [It was once touched beside the restore](buffers-and-free-memory.md), which got jobs killed, since arrays with no pages looked free. It still begins only when they are filled. The first save finishes the work before its `stall_limit` counts, or a large state that is saved at once would fail where it used to wait.
