@@ -26,7 +26,7 @@ Its pages are given back then, since otherwise the host still seemed to have 7 t
 No protocol can mend that afterwards, since rank 0 has staged only its part. It also failed if the others had dropped their wrapper, and names that changed left stand-ins for ever.
 
 **What that costs.** A save stages whole copies, as it did, so a job that only saves gains nothing, and one that mixes saves with snapshots grows its arenas again. With declared saves, a commit had taken 997 ms in place of 1,418.
-If some ranks leave the model out of a later *snapshot*, the plan lacks a replica and that snapshot fails. Each rank then stops declaring.
+If some ranks leave the model out of a later *snapshot*, the plan lacks a replica and that snapshot fails. Each rank then stops declaring. At first two such failures in a row made the next call raise, which the same tester found. They are no longer counted as the program's fault.
 
 **What stays whole in snapshots.** Buffers, parameters that DDP ignores, names in `may_differ`, the moments of a `ZeroRedundancyOptimizer`, and tensors under 16 KiB, which the leader plans in bundles. So do the moments in a bare `optimizer.state_dict()`, which does not lead back to its optimizer.
 

@@ -29,7 +29,16 @@ from shardline.plan.boxes import (
     starts_of,
 )
 from shardline.plan.copies import CopyCheck
-from shardline.plan.layout import ANY_SHAPE, Holdings, Layout, corners_of_parts, cuts, part_numbers, sizes_of
+from shardline.plan.layout import (
+    ABSENT_REPLICA,
+    ANY_SHAPE,
+    Holdings,
+    Layout,
+    corners_of_parts,
+    cuts,
+    part_numbers,
+    sizes_of,
+)
 from shardline.plan.ranks import name_ranks
 from shardline.plan.rows import PlannedRows, Rows
 from shardline.plan.tiling import Flaw, ItemNumbers, find_flaw
@@ -235,7 +244,7 @@ class _Copies:
             tensor = self._layout.tensors[box.tensor[0]]
             absent = min(set(range(len(held) + 1)) - set(held.replica.tolist()))
             raise InvalidInputError(
-                f"No rank holds replica {absent} of the {box.replicas[0]} declared for {tensor.name!r} at offset "
+                f"{ABSENT_REPLICA} {absent} of the {box.replicas[0]} declared for {tensor.name!r} at offset "
                 f"{tuple(box.lo[0, : len(tensor.shape)].tolist())}. That box is held only by {name_ranks(held.rank)}."
             )
 

@@ -11,8 +11,8 @@ import contextlib
 import hashlib
 import threading
 import time
-from collections import defaultdict, deque
-from collections.abc import Container, Iterator, Mapping
+from collections import defaultdict
+from collections.abc import Callable, Container, Iterator, Mapping
 from typing import Any, NamedTuple
 from weakref import finalize
 
@@ -20,7 +20,6 @@ import torch
 import torch.distributed as dist
 from torch.optim import Optimizer
 
-from shardline import Save
 from shardline.adapter import SMALL_COPY_BYTES, Box, LocatedState
 from shardline.torch.ddp import count_wrappers, parameters_kept_equal
 from shardline.torch.insides import store_of
@@ -87,16 +86,12 @@ class DdpReplicas:
     def __init__(self, group: dist.ProcessGroup | None, launch: str, may_differ: Container[str]) -> None:
         self._group, self._may_differ, self._offers = group, may_differ, _Offers(group, launch)
         finalize(self, self._offers.close)
-        self.snapshots: deque[Save] = deque(maxlen=3)
-        """The last ones, whose outcomes show whether some ranks have stopped saving the model."""
-        self._has_given_up = False
         self._names: list[str] = []
         self._last: tuple[object, list[Box]] = None, []
 
-    def declare(self, tree: TreeToSave, state: LocatedState) -> None:
+    def declare(self, tree: TreeToSave, may_trust: Callable[[], bool], state: LocatedState) -> None:
         """Change the boxes of a state that is about to be a snapshot."""
-        self._has_given_up = self._has_given_up or any(map(_lacked_a_replica, self.snapshots.copy()))
-        if self._has_given_up or not count_wrappers():
+        if not (count_wrappers() and may_trust()):
             return
         if self._last[0] != self._evidence(tree, state):
             owners, boxes = self._find(tree), state.sources.boxes
@@ -138,12 +133,6 @@ class DdpReplicas:
 def _declared(box: Box, owner: _Owner | None) -> Box:
     is_whole = box.replicas == 1 and box.shape == box.global_shape
     return box._replace(replica=owner.group.rank(), replicas=owner.group.size()) if owner and is_whole else box
-
-
-def _lacked_a_replica(snapshot: Save) -> bool:
-    with contextlib.suppress(TimeoutError):
-        return "No rank holds replica" in snapshot.wait(0).reason  # To read `status` would keep it from being raised.
-    return False
 
 
 def _is_worth_it(tensor: Any) -> bool:

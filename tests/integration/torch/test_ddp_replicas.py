@@ -100,6 +100,25 @@ def test_some_ranks_may_leave_the_model_out_and_no_step_mixes_theirs_in(healthy)
     on_ranks(healthy, RANKS, leave_the_model_out, secrets.token_hex(8))
 
 
+def leave_it_out_of_two_at_once(store, run):
+    train(state := new_state())
+    alone = {"a": 1} | (state if dist.get_rank() == 0 else {})
+    with Checkpointer(store, run) as ckpt:
+        assert [hold(ckpt, step, state)[0] for step in (1, 2)] == ["held"] * 2
+        if dist.get_rank():  # so rank 0 has begun both before either has an outcome
+            dist.barrier()
+        both = [ckpt.snapshot(step, alone) for step in (3, 4)]
+        if not dist.get_rank():
+            dist.barrier()
+        reasons = [each.wait(PATIENCE).reason for each in both]
+        return reasons, hold(ckpt, 5, alone, agrees=False)[0]
+
+
+def test_the_snapshots_that_then_lack_a_replica_do_not_end_the_job(healthy):
+    for reasons, status in on_ranks(healthy, RANKS, leave_it_out_of_two_at_once, secrets.token_hex(8)):
+        assert ["No rank holds replica" in each for each in reasons] == [True, True] and status == "held"
+
+
 def snapshot_beside_a_silent_store(store, run):
     """At first nobody gets an answer. Then rank 1's offers arrive, but it never hears of the others'."""
     train(state := new_state())
