@@ -338,12 +338,17 @@ def _run_rank(
 
 def _dump_stacks() -> None:
     """With PYTHONFAULTHANDLER, a process writes the stacks of all its threads as it aborts."""
+    ours = []
     for process in psutil.process_iter():
         with suppress(psutil.Error):
-            if process.pid == os.getpid() or process.environ().get("BENCHMARK_OF") != str(os.getpid()):
-                continue
+            if process.pid != os.getpid() and process.environ().get("BENCHMARK_OF") == str(os.getpid()):
+                process.suspend()  # or the first one's death would move the others on
+                ours.append(process)
+    for process in sorted(ours, key=psutil.Process.create_time, reverse=True):  # ranks die with their parent
+        with suppress(psutil.Error):
             print(f"Process {process.pid}:", file=sys.stderr, flush=True)
             process.send_signal(signal.SIGABRT)
+            process.resume()
             time.sleep(0.1)
 
 
