@@ -93,3 +93,13 @@ Arriving in place gained no time by itself. It freed the memory for more slots, 
 A snapshot's 650 ms are 150 until it is planned, 90 for its checksums, and 400 on the link. The floor of 200 would need the first two to overlap with the third, which was not built.
 
 A first commit took 2,053 ms, where plain writes of its bytes and parity take 1,445. The upload began at 140 ms, the first section was written at 307, and the disk then took 3.5 GB/s, [as before](fewer-requests.md#why-plain-writes-are-faster-than-a-commit). Nothing was changed for it. The second commit took 8.9 s, as this kind of machine's disk makes it.
+
+## The last run
+
+This is one run of d7bcaa42, on another machine of that kind.
+
+- From a peer, 7.5 GB/s came encrypted and 8.5 in clear text. Raw TCP now has 16 streams too, and moved 21.6, so the clear rate is 0.40 of it. With 8 streams each it had been 0.64. More streams hardly help the clear way, and we did not find what holds it near 8.5. That limit is also why the encrypted rate has 0.88 of it.
+- A byte from nodes cost 2.79 CPU seconds a GB encrypted, and 1.78 in clear text. So the CPU is not halved. By default it has grown by over a third on this processor.
+- Snapshots were held after 715, 669, 693, 682 and 667 ms, which is about the time before encryption.
+- A first commit took 2,072 ms, beside plain writes that were quicker than in the trial, which makes 0.57.
+- Cold restores took 1,765, 1,870 and 1,327 ms, and plain reads 849. The median shows no gain, where the trial had 1,423. They followed commits of 7 to 11 s, so the disk may still have been slow, but we did not check that.
