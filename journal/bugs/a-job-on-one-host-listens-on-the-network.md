@@ -1,6 +1,6 @@
 # A job on one host listens beyond loopback
 
-**This is fixed for a folder on a local disk.** A reader of the documents found it.
+**This is open.** A reader of the documents found it.
 
 **How it shows.** With a folder and default settings, a lone agent listens on the host's network address. Its ports demand a token or a proof of write access, but strangers reach the handshakes.
 
@@ -12,13 +12,7 @@
 - Loopback only for a local file system. The two hosts above share a local one, as containers with one volume and the clients of an exported disk do.
 - Loopback until another host leaves a request in the run's folder. This is the cure to try next. The agent must poll the storage and then publish new addresses, and a restart must wait longer than NFS caches a folder before it takes over.
 
-**What was built** is close to that cure, without its polling (`rpc/doorbells.py`).
-- The agent binds the host's address but does not listen there, and serves the same port on loopback. So its address never changes, and no record or seat knows of this.
-- It hangs an empty file in the folder. A caller that is refused opens that file, which a read-only mount allows too, and inotify tells the agent. A caller on the same host goes to loopback and rings nothing.
-- All of this lies in the one place that connects, so it holds for every caller: a restart, an evaluator, a verb or a peer.
-- While a bell hangs, the caller goes on ringing until its usual time is up. So a paused agent is silent, as it was, and never gone. The price is that a killed one is silent too, to other hosts only.
-- Whatever goes wrong opens the port: no inotify, a bell that cannot be made, or one that is deleted or copied. An agent that has met another host stays open.
+**Tests.** `tests/integration/hosted/test_one_host.py` has the expected failure, and the two cases that any fix must keep.
 
-**What is left.** With a shared file system or a bucket, an agent listens from its start. No kernel tells it of a ring there, so it would have to poll, a reader without the right to write could not ring, and NFS would hide a ring for as long as it caches a folder. Such a store is made for several hosts. A client of an exported disk was not tried. If its opening raised no event, it would find the agent silent.
-
-**Tests.** `tests/integration/hosted/test_one_host.py`.
+**A second cure was built and taken out again.** For a folder on a local disk, the agent bound the host's address without listening, and hung an empty file in the folder. A caller that was refused opened that file, and inotify told the agent to listen. The tests passed, and the commit "Keep a job on a local disk off the network until another host needs it" has the code.
+It took 210 lines in the one place that makes every connection, and covered no shared file system or bucket. A killed agent then looked silent to other hosts, which costs a restart a minute. Nobody had tried a disk that is exported, where a ring that raises no event would cost a held snapshot. Links are now encrypted, so there was little left to gain.

@@ -13,15 +13,14 @@ from shardline.agent.save.room import Folders, Room
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.copying.archive import Archive, OpenArchive
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
-from shardline.hosting.network import ADDRESS_VARIABLE, LOOPBACK, own_address
-from shardline.objects.address import has_servers, is_folder
+from shardline.hosting.network import ADDRESS_VARIABLE, own_address
+from shardline.objects.address import has_servers
 from shardline.objects.interface import Objects
 from shardline.protocol.agent_api import AgentTraffic, ArchiveSettings
 from shardline.protocol.coordinator_api import LaunchId, PutTrace
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import family_of, parse_address, parse_store
-from shardline.rpc.doorbells import ShutListener, may_stay_shut
 from shardline.rpc.server import listen
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
@@ -112,10 +111,6 @@ def listen_for_peers(store: str, ports: str, preferred: Sequence[int] = ()) -> s
         raise InvalidInputError(f"{ports!r} is not a range of ports. Write it as 7200-7299, as 0 for any, or as off.")
     is_routed = has_servers(store) and not os.environ.get(ADDRESS_VARIABLE)
     host = _own_address_towards(parse_store(store)) if is_routed else own_address()
-    if ports == "0" and is_folder(store) and not os.environ.get(ADDRESS_VARIABLE) and may_stay_shut(store):
-        for port in *preferred, 0:
-            with contextlib.suppress(OSError):
-                return ShutListener(store, host, listen(f"{LOOPBACK}:{port}"))
     allowed = [port for port in preferred if not int(first) or int(first) <= port <= int(last or first)]
     for port in *allowed, *range(int(first), int(last or first)):
         with contextlib.suppress(UnavailableError):

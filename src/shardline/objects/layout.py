@@ -11,10 +11,6 @@ def voucher(kind_of_mount: str) -> str:
     return f"{MARKER}-trusts-{kind_of_mount}"
 
 
-def bell(host: str, port: int | str) -> str:
-    return f"{MARKER}-bell-{host.replace(':', '_')}-{port}"
-
-
 def records(run: str) -> str:
     return f"{run}/records"
 

@@ -16,9 +16,6 @@ _LAYOUT = 1
 _NOBODYS = (layout.MARKER, "lost+found", ".snapshot", ".zfs", ".nfs")
 """How the names begin that a file system, or a rival who is making the store, puts into an empty folder."""
 
-OPENED_FOLDERS: set[str] = set()
-"""Where this process looks for the bell of an agent that refuses it (rpc/doorbells.py)."""
-
 
 class _Marker(msgspec.Struct):
     layout: int
@@ -30,7 +27,6 @@ def open_objects(
 ) -> Objects:
     """`address` is canonical, and `variables` go before this process's own. This touches nothing yet."""
     if is_folder(address):
-        OPENED_FOLDERS.add(address)
         return Patient(Folder(address), patience_seconds)
     from shardline.objects.bucket import Bucket  # obstore takes time to load
 

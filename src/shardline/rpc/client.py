@@ -5,7 +5,7 @@ import contextlib
 import logging
 import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
-from functools import cache, partial
+from functools import cache
 from typing import Any, TypeVar
 
 import msgspec
@@ -39,7 +39,6 @@ from shardline.protocol import (
 from shardline.protocol.election_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.protocol.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
 from shardline.protocol.scope import Scope
-from shardline.rpc import doorbells
 from shardline.rpc.auth.handshake import greet_server
 from shardline.rpc.auth.run_tokens import scope_of
 from shardline.rpc.auth.tls import tls_from_environment
@@ -201,24 +200,17 @@ class Client:
         if transport := TRANSPORT.get():
             return await transport.connect(address, self._token, silence_seconds, role)
         host, port = parse_address(split_named(address)[1])
-        async with asyncio.timeout(silence_seconds):
-            sock = await doorbells.connect(host, port, partial(_dial, port=port))
+        sock = socket.socket(family_of(host))
         with contextlib.ExitStack() as on_failure:
-            on_failure.enter_context(sock)
+            on_failure.enter_context(sock).setblocking(False)
+            limit_tcp_pauses(sock)
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, PACKET_BYTES_MAX)  # the server keeps to it too
+            async with asyncio.timeout(silence_seconds):
+                await asyncio.get_running_loop().sock_connect(sock, (host, port))
             connection = on_failure.enter_context(contextlib.closing(Connection(sock, silence_seconds)))
             await greet_server(connection, self._token, self._tls, address, role)
             on_failure.pop_all()
         return connection
-
-
-async def _dial(host: str, port: int) -> socket.socket:
-    with contextlib.ExitStack() as on_failure:
-        (sock := on_failure.enter_context(socket.socket(family_of(host)))).setblocking(False)
-        limit_tcp_pauses(sock)
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, PACKET_BYTES_MAX)  # the server keeps to it too
-        await asyncio.get_running_loop().sock_connect(sock, (host, port))
-        on_failure.pop_all()
-    return sock
 
 
 @cache

@@ -23,9 +23,8 @@ from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import is_guest_token
 from shardline.rpc.config import Tokens, family_of, parse_address
 from shardline.rpc.connection import Connection, limit_retransmission_pauses
-from shardline.rpc.doorbells import ShutListener
 from shardline.rpc.transport import TRANSPORT
-from shardline.runtime.tasks import TaskScope, cancel_all, first_of, until_readable
+from shardline.runtime.tasks import TaskScope, cancel_all, until_readable
 
 log = logging.getLogger(__name__)
 
@@ -199,14 +198,8 @@ async def serve(
             admit()
             await attend(connection)
 
-    async def serve_when_wanted(shut: ShutListener) -> NoReturn:
-        await shut.open_when_wanted()
-        await accept_forever(shut, serve_one)
-
     if transport := TRANSPORT.get():
         await transport.accept(listener, token, identity, attend)
-    if isinstance(listener, ShutListener):
-        await first_of(accept_forever(listener.inside, serve_one), serve_when_wanted(listener))
     await accept_forever(listener, serve_one)
 
 
