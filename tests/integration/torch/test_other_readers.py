@@ -162,3 +162,19 @@ def resume_without_copies(store, run, rates, factor):
 )
 def test_no_stage_gets_another_s_rates_from_a_step_that_has_one_scheduler(healthy, rates, factor, wanted):
     assert on_ranks(healthy, 2, resume_without_copies, secrets.token_hex(8), rates, factor) == wanted
+
+
+def warnings_of_a_scheduler_with_no_first_rates(store, run):
+    model = nn.ModuleDict({str(rank := dist.get_rank()): nn.Linear(2, 2)})
+    scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(torch.optim.SGD(model.parameters()), patience=10 + rank)
+    state = {"model": model, "optimizer": scheduler.optimizer, "scheduler": scheduler}
+    with Checkpointer(store, run, timeout=PATIENCE, may_differ=["scheduler.*"]) as ckpt:
+        ckpt.stores_tree = False
+        ckpt.commit(1, state)
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt, TestCase().assertLogs("shardline", "WARNING") as logged:
+        ckpt.restore(state)
+    return sum("only one stage's 'scheduler'" in line for line in logged.output)
+
+
+def test_such_a_step_warns_of_a_scheduler_that_has_no_first_rates_too(healthy):
+    assert on_ranks(healthy, 2, warnings_of_a_scheduler_with_no_first_rates, secrets.token_hex(8)) == [1, 1]
