@@ -16,7 +16,7 @@ import pytest
 from etcd_cluster import TOKEN, EtcdCluster, etcd_cluster, patiently
 from harness import PATIENCE, Cluster, eventually
 from intruder import server_of
-from secured import GREETING_BYTES, Middle
+from secured import GREETING_BYTES, PROOF_BYTES, Middle
 
 from shardline.catalog import EtcdCatalog
 from shardline.catalog.gateway import encode as encode_for_etcd
@@ -71,6 +71,20 @@ def watching() -> tuple[Change, dict[threading.Thread, list[bytes]]]:
     return watch, (seen := {})
 
 
+def after_the_handshake(parts: list[bytes]) -> list[int]:
+    """The sizes of what a client has encrypted after TLS's own last word, however its writes were joined on the way."""
+    wire, sizes = b"".join(parts), []
+    while wire:
+        size = int.from_bytes(wire[3:5])
+        sizes += [size - 17] * (wire[0] == 23)  # less the type and the tag
+        wire = wire[5 + size :]
+    return sizes[1:]
+
+
+def assert_sent_only_proofs(sent: dict[threading.Thread, list[bytes]]) -> None:
+    assert {tuple(after_the_handshake(each)) for each in list(sent.values())} - {()} == {(1 + PROOF_BYTES,)}
+
+
 def test_a_handshake_that_is_borrowed_on_a_dead_nodes_port_opens_nothing(cluster: Cluster) -> None:
     cluster.local.kill("node-5")
     with socket.create_server(("127.0.0.1", cluster.local.process("node-5").port)) as listener:
@@ -93,8 +107,8 @@ def test_no_request_follows_an_old_agents_address_to_another_agent(tmp_path: Pat
             job.commit(1)
             with in_the_middle(server_of(cluster, "agent")[1], watch, port=old_port):
                 cluster.assert_restores("private", 1, weights)
-                eventually(lambda: any(len(each) >= 2 for each in list(sent.values())))
-    assert all(len(each) <= 2 for each in sent.values()), "more than a ClientHello and a proof was sent"
+                eventually(lambda: any(map(after_the_handshake, list(sent.values()))))
+    assert_sent_only_proofs(sent)
 
 
 def test_no_request_follows_a_dead_nodes_address_to_another_node(cluster: Cluster) -> None:
@@ -104,7 +118,7 @@ def test_no_request_follows_a_dead_nodes_address_to_another_node(cluster: Cluste
         with cluster.launch("run", 2) as job:
             job.commit(1)
         eventually(lambda: "node-0 answers at its address" in cluster.log("coordinator-0"))
-    assert max(map(len, sent.values())) == 2, "more than a ClientHello and a proof was sent"
+    assert_sent_only_proofs(sent)
 
 
 class Swap(Message):

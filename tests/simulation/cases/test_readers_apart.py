@@ -63,7 +63,7 @@ def test_one_that_cannot_join_the_job_s_coordinator_raises_at_its_timeout(hosts)
         story.job(*HOLD_STEP_2[:2], *[Action("snapshot", 5)] * 30, ranks=2, hosts=["host0", "host1"])
         await asyncio.sleep(125)
         assert not reader.errors
-        if hosts[0] == "host2" and reader.is_over:  # one rank has reached it, and the job has committed for that rank
+        if hosts[0] == "host2":  # one rank has reached it, and the job has committed for that rank
             assert story.restored(reader)[2] == story.restored(reader)[3] == story.steps()[-1] > 2
             return
         await story.until(lambda: reader.errors, 15, "the error")

@@ -142,6 +142,6 @@ def test_a_reader_that_takes_a_live_job_for_failing_does_not_have_each_snapshot_
         network.retransmit()
         await asyncio.sleep(20)
         assert reader.is_over and not (reader.errors or live.errors) and live.outcomes[-10:] == ["held"] * 10
-        assert [each.is_rescue for each in history.commits] in ([True], [True, True], *[[False]] * (not late_seconds))
+        assert [each.is_rescue for each in history.commits] in (([True], [True, True]) if late_seconds else ([False],))
 
     play(script, Shape(domains=3, hosts=3))
