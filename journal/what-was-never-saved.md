@@ -19,3 +19,21 @@ Up to 09a6c82a such a snapshot has the loader's state from the end of a pass. A 
 ## Two hosts on a FUSE mount that caches
 
 Host A commits and dies. Host B starts while its mount still shows the folder as it was before that commit. It sees just what it would see if A had died before the commit, in which case it must go on. No bound on the cache's age can be read from the mount. [The other options](mounts-that-cache.md) rest on a guessed bound, or refuse a job on one host. A reader of DCP's files on that mount would miss the checkpoint too.
+
+## A second reader
+
+**The first proof fails.** Steps that 9c4015d had really saved were restored on two stages.
+
+| The stages' schedulers | What the later stage got |
+|---|---|
+| `MultiStepLR` with `[100]` and `[200]` | A refusal. Each milestone is an entry, so the two checkpoints above do differ. |
+| `StepLR` with 100 and 200 | 100, and the warning |
+| `ReduceLROnPlateau` with a patience of 10 and 20 | 10, and no warning of it, since that hung on `base_lrs`. It now warns. |
+
+The fresh schedulers are evidence too. If they agree, nothing changes. If they differ in an attribute, and the stored value is one stage's fresh one, then either the program is unchanged, or it has been given a difference that it expects the restore to undo. Today's rule serves the second, which is the rare one. To let each stage keep its own value would resume every unchanged program's settings, and a refusal would never be wrong. Either needs the ranks to compare. Only an attribute that began alike and then diverged, such as `best`, is beyond any rule.
+
+The other three were read, and not run.
+
+- **DeepSpeed:** the proof holds, since the value was never stored. The warning looks for other keys of a module and for an optimizer's own method, so it misses a hook of an optimizer, and code that changes a value under the same key.
+- **Lightning:** it holds for a loader with no length, or a false one. A true length tells the two apart, at the price of reading ahead. No loader is known that needs this.
+- **FUSE:** it proves that B may resume from an older step. It does not prove that A's commit must be destroyed. If each mount wrote under names of its own, and deleted only what it knew to be dead, both would survive, and the fork could be reported once the caches agree.

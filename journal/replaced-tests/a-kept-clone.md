@@ -9,3 +9,5 @@
 | `test_a_box_that_several_devices_hold_is_given_once` | The offsets and replicas of the Shards that `adapt` returned. | The same, of the boxes that it returns in their place. |
 
 The stand-in for CUDA now also has page-locked tensors and the kernel that hashes. A copy within the device runs at once unless something is queued before it, as a kernel in the stand-in always did.
+
+A second reader found the counts of bytes stricter. The clone's memory now stays taken between saves, which the old tests forbade, so that is a change of behaviour and its cost.

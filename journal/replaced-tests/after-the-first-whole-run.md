@@ -12,3 +12,5 @@ The last column answers: can a history that breaks a promise pass the new test a
 | `test_memory_that_goes_back_to_the_kernel_fails_the_copy` | It passes over arrays from the heap, whose memory does not go back. | No. |
 | `test_a_job_with_no_room_for_a_copy_still_restores[replicas]` | Each of its two hosts has half of the limit as its own. | Yes, for two agents under one limit, which each count all of its room. That killed a process in one of two runs, and is now a known issue. |
 | The test of torchft's recipe | Its groups average their gradients through the manager. In one run, the DDP of torchft 0.2.0 failed its own assertion when a peer was killed within a reduction. | No. The kills and the checks are the same. |
+
+A second reader agrees with the answers, but did not trace the fourth and fifth. The test of the memory limit is weaker: its setup was changed around a real kill, and the known issue names no test that still shows it.

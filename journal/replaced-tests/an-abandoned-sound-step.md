@@ -7,3 +7,5 @@
 **Can a history that breaks a promise pass the new check and fail the old one?** No. Some sound step must still stay, and an older one will do only for a step that a rewind has abandoned.
 
 **A second run that did not replay.** In a process that had run many other tests, seed 1 of the snapshot drills once had another digest than it has in a new one, and the next run in that process had the usual one again. The census's test now runs both of its stories in new processes. [The likely cause of both](../bugs/a-seed-that-did-not-replay.md) was in the simulator's locks.
+
+A second reader agrees with the check's change: a sound step must still stay, and only the record that is asked has changed. The seed's own record was never seen, so it is not proved that this was its cause.

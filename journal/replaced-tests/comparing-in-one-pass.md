@@ -11,3 +11,5 @@
 | `tests/integration/torch/test_ddp_replicas.py` | Saves staged parts, and stand-ins served for ranks that left the model out. | Only snapshots stage parts. The first one that some ranks leave the model out of must fail, and the next must be exact. |
 
 No workload or seed of a fault test has changed.
+
+A second reader found these as strict or stricter: each difference must now fail the save, where some rank's copy used to do.

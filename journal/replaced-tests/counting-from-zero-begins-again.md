@@ -6,4 +6,6 @@
 
 **Can a history that breaks a promise pass the new check and fail the old one?** No, but the rule has a cost. If all of such a job's own steps have NaNs, "sound" raises `NotFoundError`, and the step that it loaded stays only as long as the old run's other steps.
 
-The rule's author has read the check a second time, and agrees. Nobody else has.
+The rule's author has read the check a second time, and agrees.
+
+A second reader finds that the check follows the rule, and is looser only for a job with `overwrite=True` that commits below every step that it has restored. There retention may take the loaded step though it is the newest with no NaN, so the answer above holds only because that promise is read as of one beginning.

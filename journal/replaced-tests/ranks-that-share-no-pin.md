@@ -6,4 +6,6 @@
 
 **The check.** Ranks may differ only if the launch is read-only, it has named its step, the storage was full between its start and that restore, and all that did not raise got the same bytes. The rank that raised must still pass the check that retention could have taken the step.
 
-**Can a history that breaks a promise pass the new check and fail the old one?** Yes, by the promise's old wording: the error is of another kind. It can also pass if the storage was full only briefly, so that the ranks did share a pin. No wrong step or byte passes. No second reader has seen this change.
+**Can a history that breaks a promise pass the new check and fail the old one?** Yes, by the promise's old wording: the error is of another kind. It can also pass if the storage was full only briefly, so that the ranks did share a pin. No wrong step or byte passes.
+
+A second reader agrees that the check is weaker in just those two ways, and that the late rank cannot know more. The excuse is wider than its cause, since it covers full storage at any time up to the restore, and not only at the join.
