@@ -12,4 +12,4 @@
 
 No workload or seed of a fault test has changed.
 
-A second reader found these as strict or stricter: each difference must now fail the save, where some rank's copy used to do.
+A second reader found the first four as strict or stricter. The last is weaker: it demands the failure of a snapshot that used to be held. The failure is reported, so no promise breaks, but a program that works today loses that snapshot.
