@@ -105,6 +105,13 @@ def test_steps_of_two_layouts_are_compared_in_a_folder_or_a_bucket(place, tmp_pa
         compare_two_layouts(store)
 
 
+def test_the_report_does_not_vouch_for_the_oldest_kept_step(hosted_folder, tmp_path):
+    for step, bias, weight in (20, 1, 1e18), (30, np.nan, np.nan):
+        commit(hosted_folder, "run", step, {"bias": np.full(4, bias, "f4"), "weight": np.full(4, weight, "f4")})
+    said = " ".join(shardline(hosted_folder, "report", "run", "--out", tmp_path / "page.html").split())
+    assert "may have diverged already" in said and "2e+18, that of weight" in said and "to before it" not in said
+
+
 def test_the_report_names_the_first_layer_of_a_spike_among_thousands(hosted_folder, tmp_path):
     names, rng = [f"layers.{number}.<w>" for number in range(3000)], np.random.default_rng(2)
     with hosted_folder.launch("run", 1, keep_last=9, may_be_nan=["padded"]) as job:

@@ -111,7 +111,13 @@ class Norms:
             return ""
         run, before, after = shlex.quote(run), self.steps[self.onset - 1], self.steps[self.onset]
         diff, rewind = f"shardline diff {run} {before} {after}", f"shardline rewind {run} {before}"
-        return f"`{diff}` shows what changed, and `{rewind}` goes back to before it."
+        if self.onset > 1:
+            return f"`{diff}` shows what changed, and `{rewind}` goes back to before it."
+        row = int((first := np.nan_to_num(self.norms[:, 0])).argmax())
+        return (
+            f"`{diff}` shows what changed, and `{rewind}` goes back. No earlier step has norms to compare, so step "
+            f"{before} may have diverged already. Its largest norm is {first[row]:.3g}, that of {self.names[row]}."
+        )
 
 
 def name_factor(factor: float) -> str:
