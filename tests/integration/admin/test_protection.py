@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from commands import shardline, shardline_json
-from harness import eventually, tensor_of
+from harness import PATIENCE, eventually, tensor_of
 from hosted import Hosted
 
 from integration.admin.test_monitoring import scrape
@@ -84,6 +84,19 @@ def test_failing_commits_of_snapshots_show_while_the_job_runs_and_after_all_of_i
     store.stop_agents()
     assert (info(store).state, info(store).steps_at_risk) == ("silent", 29)
     assert "failed to commit step 29, and has no checkpoint" in shardline(store, "status", "--check", exits=AT_RISK)
+
+
+def test_a_job_whose_snapshots_never_become_whole_is_at_risk_until_one_does(hosted_folder):
+    store = hosted_folder
+    with store.launch("run", 2) as job:
+        job.commit(1)
+        taken = [ckpt.snapshot(5, {"w": tensor_of(5, (1 + rank,))}) for rank, ckpt in enumerate(job.ranks)]
+        assert {each.wait(PATIENCE).status for each in taken} == {"failed"}
+        said = shardline(store, "status", "--check", exits=AT_RISK)
+        assert "has failed to take a snapshot of step 5, and stays at step 1" in said and "'w'" in said
+        assert info(store).steps_at_risk == 4
+        assert snapshot(job, 6) == {"held"}
+        assert (codes(store), info(store).steps_at_risk) == ([], 5)
 
 
 def test_a_job_that_has_vanished_becomes_overdue_by_its_record_alone(hosted_folder, monkeypatch):

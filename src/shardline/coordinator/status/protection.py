@@ -9,7 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from shardline.coordinator.records import rules
-from shardline.format.records import FailedCommit, Launch, Run
+from shardline.format.records import FailedCommit, Launch, Run, SaveOutcome
 from shardline.format.soundness import newest_sound
 from shardline.protocol.operator_api import Problem, RunState
 
@@ -23,6 +23,8 @@ class Sight(NamedTuple):
     waited_seconds: float
     """For how long it has had snapshots that wait for a commit."""
     hindrance: str
+    failed_snapshot: SaveOutcome | None = None
+    """The live job's newest, if it has never become whole. No commit then fails, since none is tried."""
 
 
 class Protection(NamedTuple):
@@ -47,7 +49,8 @@ def judge(run: Run, sight: Sight | None, unrecorded: FailedCommit | None, now: f
     is_current = failure is not None and (failure.epoch, failure.commits) == (job.epoch, run.commits)
     failing = failure if is_current else None
     state = _state(job, sight, bool(failing))
-    steps = [sight and sight.uncommitted_step, job.unsaved and job.unsaved.step, failing and failing.step]
+    partial = sight and sight.failed_snapshot and sight.failed_snapshot.attempt.step
+    steps = [sight and sight.uncommitted_step, job.unsaved and job.unsaved.step, failing and failing.step, partial]
     newest = max((each for each in steps if isinstance(each, int)), default=None)
     at_risk = 0 if newest is None else max(newest - (latest.step if latest else 0), 0)
     risks = [*_failing(run, job, sight, failing), *_overdue(run, job, sight, state, now), *_unsound(run)]
@@ -92,6 +95,9 @@ def _failing(run: Run, job: Launch, sight: Sight | None, failing: FailedCommit |
         yield Problem("commits_failing", cause, remedy)
     elif sight and sight.hindrance and (has_workers or sight.uncommitted_step is not None):
         yield storage_fails(run.name, sight.hindrance)
+    elif sight and (failed := sight.failed_snapshot):
+        cause = f"Run {run.name!r} has failed to take a snapshot of step {failed.attempt.step}, and {_since(run)}"
+        yield Problem("commits_failing", f"{cause}: {failed.reason}", "Mend the cause, and read the job's log.")
 
 
 def _overdue(run: Run, job: Launch, sight: Sight | None, state: RunState, now: float) -> Iterator[Problem]:
