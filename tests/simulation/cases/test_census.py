@@ -9,7 +9,7 @@ from shardline.format.records import Attempt
 from shardline.protocol.census import Copy, Holding, Stage
 from shardline.protocol.coordinator_api import Watch
 from simulation.cases.test_epilog import kill_all
-from simulation.cases.test_from_memory import HELD, restored, snapshots_on, start
+from simulation.cases.test_from_memory import HELD, restored, snapshots_on, start, upload_seconds  # noqa: F401
 from simulation.cases.test_late_hosts import hold_step_3
 from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, step_of, warnings_of
 from simulation.cases.test_serving import heal
@@ -88,6 +88,25 @@ def test_a_restart_waits_for_no_host_of_the_one_rack_that_is_lost_with_the_leade
         assert await restored(new, history, 6) == [2, 2]
 
     play(script, Shape(domains=3, hosts=4, racks=("a", "b", "a", "b")))
+
+
+def test_a_snapshot_that_a_restart_has_passed_over_is_not_rescued_beside_it(upload_seconds):  # noqa: F811
+    async def script(cluster, history):
+        hosts, actions = cluster.hosts[:4], [Action("save"), Action("snapshot"), Action("snapshot", 5), FOR_GOOD]
+        await outcomes(job := start(cluster, history, hosts, actions), 2)
+        cluster.network.cuts.append(({"host1"}, set(hosts)))
+        await asyncio.sleep(5.5)
+        cluster.processes["agent@host1"].pause()
+        job.kill()
+        await asyncio.sleep(3)
+        new = start(cluster, history, ["host4"], [HELD, FOR_GOOD])
+        assert await restored(new, history, 4) == [2] and "step 3" in warnings_of(cluster, new)[0]
+        cluster.processes["agent@host1"].resume(), heal(cluster)
+        await asyncio.sleep(30)
+        assert [each.attempt.step for each in history.commits] == [1, 2]
+
+    upload_seconds[0] = 10
+    play(script, Shape(domains=3, hosts=5))
 
 
 def test_hosts_that_only_an_earlier_leader_has_told_held_get_the_minute():

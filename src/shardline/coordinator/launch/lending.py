@@ -72,7 +72,7 @@ class Lending:
         self._ledger = ledger
         self._membership = membership
         self._planner = planner
-        self._offered_since = -math.inf
+        self._offered_since, self._shunned = -math.inf, set[int]()
         self._loan: Loan | None = None
         self._planning = asyncio.Lock()
 
@@ -97,7 +97,7 @@ class Lending:
 
     def offer(self, snapshot: LeaderSave, since: float) -> Held:
         """Its holders were summoned at the time `since`."""
-        self._offered_since, self._loan = since, None
+        self._offered_since, self._loan, self._shunned = since, None, self._mirroring.shunned()
         record, digest, sequence = self._ledger.record, snapshot.barrier.plan_digest(), snapshot.sequence
         name = hashlib.blake2b(f"{record.roster} {sequence}".encode() + digest, digest_size=7).digest()
         serial, tried = HELD_SERIALS + int.from_bytes(name), (snapshot.attempt.restores, snapshot.attempt.generation)
@@ -136,6 +136,6 @@ class Lending:
             if not (snapshot and plan and plan.digest == held.plan_digest):
                 raise UnavailableError(f"Some host that holds the snapshot of step {held.step} does not answer.")
             if not (self._loan and self._loan.snapshot is snapshot and self._loan.plan is plan):
-                sick = self._mirroring.shunned() & self._membership.slow_agents
+                sick = self._shunned & self._membership.slow_agents
                 self._loan = Loan(snapshot, plan, self._membership, self._offered_since, sick)
             return self._loan
