@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from shardline.format.records import Checkpoint, Run
 from simulation.cluster import Cluster
-from simulation.history import History, Launch
+from simulation.history import History, Launch, Restore
 
 
 class Succession:
@@ -63,9 +63,16 @@ class Succession:
     def _continues(self, launch: Launch, step: int) -> bool:
         job = [each for each in self._history.launches if each.job is launch.job]
         returned = (each for each in self._history.restores if each.launch in job and each.ended < float("inf"))
-        points = [self._pinned[each.launch, each.number] for each in returned]
+        points = [self._pinned.get((each.launch, each.number)) or self._unpinned(each) for each in returned]
         points += [point for each in job for point in self._committed[each]]
         return any((found is None or found <= step) and self._is_fresh(launch, serial) for serial, found in points)
+
+    def _unpinned(self, restore: Restore) -> tuple[int, int | None]:
+        """What a reader has got whose pin the storage has refused."""
+        if (version := restore.version) is None:
+            return 0, None
+        made = (*self._committed[None], *self._committed[version.launch])
+        return [each for each in made if each[1] == version.step][-1]
 
     def _is_fresh(self, launch: Launch, serial: int) -> bool:
         changes = self._latest[launch.run]
