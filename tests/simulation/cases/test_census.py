@@ -116,7 +116,7 @@ def test_hosts_that_only_an_earlier_leader_has_told_held_get_the_minute():
             if isinstance(message, Watch) and any(part.status and part.attempt.step == 3 for part in own):
                 cluster.network.cuts[:] = [(set(cluster.coordinators), {"host3"})]
 
-        hosts, actions = list(cluster.hosts), [Action("save"), Action("snapshot"), Action("snapshot", 5), FOR_GOOD]
+        hosts, actions = list(cluster.hosts), [Action("save"), Action("save"), Action("snapshot", 5), FOR_GOOD]
         await outcomes(job := start(cluster, history, hosts, actions), 2)
         cluster.taps.append(deafen_host3)
         await asyncio.sleep(5.5)

@@ -40,6 +40,7 @@ class Ledger:
         self._membership = membership
         self._context = context
         self._records = context.records
+        self._found: tuple[Run | None, Launch | None] = None, None
         self._news: deque[SaveOutcome] = deque(maxlen=_NEWS_KEPT)
 
     @property
@@ -47,9 +48,15 @@ class Ledger:
         return self._records.run(self.launch.run)
 
     @property
+    def stored(self) -> Launch | None:
+        """A run may have hundreds of readers, and every rule asks this. Each change makes a new `Run`."""
+        if (run := self.run) is not self._found[0]:
+            self._found = run, rules.find_launch(run, self.launch.token)
+        return self._found[1]
+
+    @property
     def record(self) -> Launch:
-        token = self.launch.token
-        return rules.find_launch(self.run, token) or Launch(token, 0, 0, False)
+        return self.stored or Launch(self.launch.token, 0, 0, False)
 
     async def update(self, rule: Callable[[Run], T], caller_repeats: bool = False) -> T:
         """Change the run's record from the launch's loop. That may wait long for the voters, and snapshots must not."""

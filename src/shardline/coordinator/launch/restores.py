@@ -97,7 +97,7 @@ class Restores:
 
     @property
     def _launch(self) -> Launch | None:
-        return rules.find_launch(self._ledger.run, self._ledger.launch.token)
+        return self._ledger.stored
 
     def _tentative(self) -> list[Pin]:
         return [pin for pin in self._ledger.record.pins if pin.is_tentative]
