@@ -95,15 +95,13 @@ def _seconds_for(word: Copy, count: Count, witnesses: Sequence[Holding]) -> floa
     own = [
         [each for each in answer.copies if each.attempt == word.attempt and not each.is_mirror] for answer in witnesses
     ]
-    if word.stage == Stage.STAGED:
+    may_be_mirrored = count.is_mirrored and word.stage and all(each and each[0].stage for each in own)
+    if may_be_mirrored and not count.has_heard_all and _may_both_copies_be_away(word, count, witnesses):
+        return SILENT_HOLDER_SECONDS  # an earlier leader may have said "held" to those hosts alone
+    if word.stage == Stage.STAGED or (all(own) and not word.attempt.is_snapshot):
         return LOST_HOST_SECONDS
     if not all(own):  # every host has a part of one that is whole
         return LAST_WORD_SECONDS
-    if not word.attempt.is_snapshot:
-        return LOST_HOST_SECONDS
-    may_be_mirrored = count.is_mirrored and word.stage and all(each[0].stage for each in own)
-    if may_be_mirrored and not count.has_heard_all and _may_both_copies_be_away(word, count, witnesses):
-        return SILENT_HOLDER_SECONDS  # an earlier leader may have said "held" to those hosts alone
     is_of_no_account = count.has_a_mark or (count.has_heard_all and not word.stage)
     return LAST_WORD_SECONDS if is_of_no_account else LOST_HOST_SECONDS
 
