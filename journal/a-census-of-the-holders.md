@@ -86,6 +86,7 @@ They replace `timekeeper.py`, `missing.py`, `search.py`, `choice.py` and the old
 - A worker that a new leader had only heard of counted as heard 3 s ago. A wait that had begun earlier then took a hung job for a running one. The old code hid that by beginning its wait anew.
 - The chooser's best may be a save that a reader does not wait for. The reader then went to the last commit, and past the held snapshot. One drill in 100 showed it, through `flush`. Such saves are now left out of the census.
 - A new leader calls a snapshot `staged` once it has waited 10 s for a host. The chooser took that for proof that it was never held, and gave its silent holders 10 s. A case that was written for a planted bug showed it. Under a leader that lacks hosts, `staged` now proves nothing.
+- A restore of `"held"` passes over a snapshot that a live job is still mirroring, and then took it for lost. It warned, and a second writer freed it (seed 670183). A job that goes on now decides such snapshots itself.
 - A restart that judged the old leader's storage only as it joined missed storage that became slow in the same second. It now keeps looking until its first restore has ended.
 
 ### What it has not done

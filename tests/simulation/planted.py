@@ -205,7 +205,7 @@ _CASES |= {name: f"test_given_up_too_soon.py::{case}" for name, (case, _) in _BR
 _WRONG_CENSUSES = {
     "one-pass-of-questions": (
         "test_census.py::test_answers_from_before_and_after_a_snapshot_was_held_are_taken_again",
-        Bug("assert", _CHOOSER, {"and missed.sequence > count.newest_outcome": "and False"}),
+        Bug("assert", _CHOOSER, {"and missed.sequence > count.newest_whole": "and False"}),
     ),
     "only-a-mark-shows-a-held-one": (
         "test_census.py::test_hosts_that_only_an_earlier_leader_has_told_held_get_the_minute",

@@ -137,9 +137,9 @@ def test_answers_from_before_and_after_a_snapshot_was_held_are_taken_again():
     def answer(rank, step):
         return Holding((rank,), (Copy(Attempt(step, 0, is_snapshot=True), step, Stage.HELD, (rank,)),), True)
 
-    count = Count(2, [answer(0, 1), answer(1, 2)], {}, {0: 0, 1: 1}, newest_outcome=1)
+    count = Count(2, [answer(0, 1), answer(1, 2)], {}, {0: 0, 1: 1}, newest_whole=1)
     assert choose(count).asks_again and not choose(count).is_final
-    assert (again := choose(count._replace(newest_outcome=2))).is_final and again.missed.sequence == 2
+    assert (again := choose(count._replace(newest_whole=2))).is_final and again.missed.sequence == 2
 
 
 def test_a_reader_gets_the_held_snapshot_while_the_job_uploads_a_later_save():
@@ -149,6 +149,20 @@ def test_a_reader_gets_the_held_snapshot_while_the_job_uploads_a_later_save():
         await asyncio.sleep(2)
         assert await restored(start(cluster, history, ["host2"], [HELD], read_only=True), history, 2) == [1]
         job.kill(), heal(cluster)
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+def test_a_second_writer_costs_a_live_job_no_snapshot_that_is_still_being_mirrored():
+    async def script(cluster, history):
+        job = start(cluster, history, HOSTS, [Action("save"), Action("snapshot", 1), FOR_GOOD])
+        await outcomes(job, 1)
+        cluster.network.cuts.append((set(HOSTS), set(HOSTS)))
+        await asyncio.sleep(1.2)
+        new = start(cluster, history, ["host2"], [HELD])
+        assert await restored(new, history, 2) == [1] and not warnings_of(cluster, new)
+        heal(cluster)
+        assert await outcomes(job, 2) == ["committed", "held"]
 
     play(script, Shape(domains=3, hosts=3))
 

@@ -3,7 +3,7 @@
 1. The *best* is the newest save or snapshot of which the hosts that have answered have every rank's part intact.
 2. Hosts that have not answered may have the rest of a later one. Each gets a minute of silence if that may be held,
    and 10 s if a program may count on it otherwise. For anything else it gets half a second.
-3. The answers are of different moments. So a later snapshot counts as lost only if its outcome was known before the
+3. The answers are of different moments. So a later snapshot counts as lost only if it was known to be whole before the
    hosts were asked. Otherwise they are asked again.
 4. A job that runs frees a snapshot only for a later one, so there an outcome stands for the parts.
 """
@@ -40,8 +40,8 @@ class Count(NamedTuple):
     has_ended: bool = False
     has_a_mark: bool = False
     """Whether the launch is known to have held a snapshot, which may be committed by now."""
-    newest_outcome: int = 0
-    """The sequence of the newest snapshot that was known to have an outcome before the hosts were asked."""
+    newest_whole: int = 0
+    """The sequence of the newest snapshot that was known to be whole before the hosts were asked."""
 
 
 class Choice(NamedTuple):
@@ -73,6 +73,8 @@ def choose(count: Count, needs_outcome: bool = False) -> Choice:
 
     best = max(filter(will_do, words.values()), key=lambda each: each.sequence, default=None)
     later = [each for each in words.values() if best is None or each.sequence > best.sequence]
+    if needs_outcome or count.is_running:  # the job goes on, and will decide those itself
+        later = [each for each in later if each.stage >= Stage.STAGED or not each.attempt.is_snapshot]
     witnesses = [each for each in count.answers if each.remembers]
     patience = {each: _seconds_for(each, count, witnesses) for each in later}
     counted_on = (each for each in later if each.attempt.is_snapshot and patience[each] >= LOST_HOST_SECONDS)
@@ -83,7 +85,7 @@ def choose(count: Count, needs_outcome: bool = False) -> Choice:
         may_be_held = count.may_hide_a_snapshot and count.is_mirrored
         seconds = max(seconds, SILENT_HOLDER_SECONDS if may_be_held else LOST_HOST_SECONDS)
     is_awaited = any(silence < seconds for silence in count.silences.values())
-    is_new = missed is not None and missed.stage >= Stage.STAGED and missed.sequence > count.newest_outcome
+    is_new = missed is not None and missed.sequence > count.newest_whole
     lacks_word = bool(count.silences) and seconds >= LOST_HOST_SECONDS
     return Choice(best, not (is_awaited or is_new), missed, is_blind, lacks_word, is_new and not is_awaited)
 
