@@ -18,3 +18,5 @@
 | `succession.py`, the simulator's check of first saves | It raised `KeyError` if a job went on from a reader whose pin full storage had refused (seed 662108 with no servers). It now judges that save by the commit which the reader got. |
 | `test_strangers.py`, `test_host_folders.py`, `test_security.py` | They send `AskHolding` in place of `HasWork`. |
 | Nine planted bugs in `timekeeper.py`, `missing.py`, `search.py`, `patience.py` and `rescue.py` | Each is the same breach in the new files, and must be found by the same case or seeds. |
+
+A second reader found that the checks have lost two excuses and gained none, and that each of the 13 planted bugs that were run is found. The limit of 13 s still catches its first bug, which takes 17.4 s against 11.7 s. Two cases accepted either of two outcomes, and now demand one. The reader that is slower than a step costs a commit which the old test forbade.
