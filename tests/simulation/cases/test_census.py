@@ -11,7 +11,7 @@ from shardline.protocol.coordinator_api import Watch
 from simulation.cases.test_epilog import kill_all
 from simulation.cases.test_from_memory import HELD, restored, snapshots_on, start, upload_seconds  # noqa: F401
 from simulation.cases.test_late_hosts import hold_step_3
-from simulation.cases.test_outages import change_leader, cut_off, hold_step_2, step_of, warnings_of
+from simulation.cases.test_outages import change_leader, cut_off, flush, hold_step_2, step_of, warnings_of
 from simulation.cases.test_serving import heal
 from simulation.cases.test_slow_hosts import newest
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
@@ -163,6 +163,20 @@ def test_a_second_writer_costs_a_live_job_no_snapshot_that_is_still_being_mirror
         assert await restored(new, history, 2) == [1] and not warnings_of(cluster, new)
         heal(cluster)
         assert await outcomes(job, 2) == ["committed", "held"]
+
+    play(script, Shape(domains=3, hosts=3))
+
+
+def test_a_flush_times_out_if_the_leader_hears_no_host_of_a_save_that_a_restart_has_passed():
+    async def script(cluster, history):
+        await outcomes(job := start(cluster, history, HOSTS, [Action("save"), Action("save", 1), FOR_GOOD]), 1)
+        assert await next_message(cluster, "PutFragment", 2)
+        for host in HOSTS:
+            cluster.power_off(host)
+        job.kill()
+        assert await step_of(start(cluster, history, ["host2"], [Action("restore")]), history, 15) == 1
+        await asyncio.sleep(5)
+        assert "If no agent runs" in str(await asyncio.wait_for(flush(cluster, timeout=5), 15))
 
     play(script, Shape(domains=3, hosts=3))
 

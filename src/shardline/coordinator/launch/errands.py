@@ -48,7 +48,8 @@ class Errands:
             silent = f"Some hosts of launch {wait.token!r} have not told the leader what they hold. {_IF_GONE}"
             opened = wait.saves.ledger.opened()
             upload = "Its upload stands still." if opened and opened.stands_still(now) else ""
-            return Flushed(False, target, reason=wait.hindrance or (upload if wait.choice.is_final else silent))
+            is_heard = wait.choice.is_final and not any(each.lost_ranks(now) for each in wait.saves.ledger.in_flight())
+            return Flushed(False, target, reason=wait.hindrance or (upload if is_heard else silent))
         done = f"Step {run.checkpoints[-1].step} is committed. " if target and is_saved and run.checkpoints else ""
         causes = [f"{each.lost.reason} {done}{_IF_GONE}" for each in waits if each.lost and each.lost.step is not None]
         blind = (each.token for each in waits if each.choice.lacks_word or (each.lost and each.lost.step is None))
