@@ -80,3 +80,8 @@ The first row includes 5 s in which torchrun waits for a DNS server, which the b
 | Lightning, likewise | 8, then 0 |
 
 Where such a handler hangs, the scheduler kills the agents while the job may still take snapshots. So the restart has its step, but first waits a minute for those hosts.
+
+## An agent that was there before
+
+An independent tester ran a short program and then `shardline run` in one pod. The trainer used the first program's idle agent, which was no child of `run`. So after a crash `run` exited at once, and the held step died with the pod.
+A worker now enters such an agent in a nameless file of the supervisor's, which stops and awaits it like its own. To stop every agent of the user would have reached other jobs on the host. `run` cannot learn that agent's exit status, so it does not warn if the agent runs out of time.

@@ -15,7 +15,8 @@ from typing import Annotated, NoReturn
 import typer
 
 from shardline import linux
-from shardline.runtime.supervisor import END_IS_NEAR, SUPERVISOR_VARIABLE, name_process
+from shardline.limits import RETRY_SECONDS
+from shardline.runtime.supervisor import END_IS_NEAR, Roll
 
 _TAKEN = signal.valid_signals() - {signal.SIGKILL, signal.SIGSTOP, signal.SIGTSTP, signal.SIGTTIN, signal.SIGTTOU}
 """The others stop this process beside its command, as a shell expects."""
@@ -34,20 +35,20 @@ def run(command: Annotated[list[str], typer.Argument(help="A launcher such as to
     """
     linux.become_subreaper()
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # if it is ignored, the kernel keeps no exit status
-    child = _start(command, signal.pthread_sigmask(signal.SIG_BLOCK, _TAKEN))
+    child = _start(command, roll := Roll(), signal.pthread_sigmask(signal.SIG_BLOCK, _TAKEN))
     while child.pid not in (ended := _reap()):
         heard = signal.sigwaitinfo(_TAKEN)
         has_it_too = heard.si_signo in _OF_THE_TERMINAL and heard.si_code == _SENT_BY_THE_KERNEL
         if heard.si_signo != signal.SIGCHLD and not has_it_too:
             os.kill(child.pid, heard.si_signo)
         if heard.si_signo == signal.SIGTERM:  # The job's own handler may hang until the scheduler kills everything.
-            _tell_agents(END_IS_NEAR)
-    _stop_agents()
+            _tell_agents(roll, END_IS_NEAR)
+    _stop_agents(roll)
     _exit_like(ended[child.pid])
 
 
-def _start(command: list[str], blocked: Iterable[int]) -> subprocess.Popen[bytes]:
-    environment = os.environ | {SUPERVISOR_VARIABLE: name_process(os.getpid())}
+def _start(command: list[str], roll: Roll, blocked: Iterable[int]) -> subprocess.Popen[bytes]:
+    environment = os.environ | roll.variables
     unblock = partial(signal.pthread_sigmask, signal.SIG_SETMASK, blocked)
     try:
         return subprocess.Popen(command, env=environment, close_fds=False, preexec_fn=unblock)
@@ -65,28 +66,35 @@ def _reap() -> dict[int, int]:
     return ended
 
 
-def _stop_agents() -> None:
+def _stop_agents(roll: Roll) -> None:
     """Each exits once nothing would be lost. Ctrl-C leaves them to it."""
-    agents = _tell_agents(signal.SIGTERM, signal.SIGCONT)
-    while agents and signal.sigwaitinfo(_TAKEN).si_signo != signal.SIGINT:
+    agents = _tell_agents(roll, signal.SIGTERM, signal.SIGCONT)
+    while agents and getattr(signal.sigtimedwait(_TAKEN, RETRY_SECONDS), "si_signo", 0) != signal.SIGINT:
         ended = _reap()
         if any(ended.get(each) for each in agents):
             with contextlib.suppress(OSError):  # whatever read the job's output may have gone
                 print(_UNSAFE, file=sys.stderr)
-        agents -= ended.keys()
+        agents = {each for each in agents - ended.keys() if _is_child(each) or _is_agent(each)}
 
 
-def _tell_agents(*signals: int) -> set[int]:
-    agents = set(filter(_is_own_agent, (int(each.name) for each in Path("/proc").glob("[0-9]*"))))
+def _tell_agents(roll: Roll, *signals: int) -> set[int]:
+    children = filter(_is_child, (int(each.name) for each in Path("/proc").glob("[0-9]*")))
+    agents = set(filter(_is_agent, roll.agents().union(children)))
     for agent, number in itertools.product(agents, signals):
-        os.kill(agent, number)
+        with contextlib.suppress(ProcessLookupError):  # One that is no child may have just ended.
+            os.kill(agent, number)
     return agents
 
 
-def _is_own_agent(pid: int) -> bool:
+def _is_child(pid: int) -> bool:
     with contextlib.suppress(OSError):
-        parent = int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1])
-        return parent == os.getpid() and Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[1:4] == _AGENT
+        return int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1]) == os.getpid()
+    return False
+
+
+def _is_agent(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[1:4] == _AGENT
     return False
 
 

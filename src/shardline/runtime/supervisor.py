@@ -1,18 +1,43 @@
-"""How an agent knows that `shardline run` will wait for it. That adopts the orphans of its command, as agents are."""
+"""How an agent and `shardline run` know of each other. That adopts the orphans of its command, as agents are.
 
+An agent that an earlier program has started is no such orphan, so its workers enter it in the supervisor's *roll*.
+"""
+
+import contextlib
 import os
 import signal
 import socket
 
-SUPERVISOR_VARIABLE = "SHARDLINE_SUPERVISOR"
+from shardline import linux
+
+_SUPERVISOR_VARIABLE, _ROLL_VARIABLE = "SHARDLINE_SUPERVISOR", "SHARDLINE_SUPERVISOR_ROLL"
 END_IS_NEAR = signal.SIGURG
 """Tells an agent that its job has had SIGTERM. One that is still starting ignores it."""
 
 
-def name_process(pid: int) -> str:
+class Roll:
+    """A file with no name, so that nothing is left of it however the supervisor ends."""
+
+    def __init__(self) -> None:
+        self._fd = linux.memfd_create(name := _name_process(os.getpid()))
+        self.variables = {_SUPERVISOR_VARIABLE: name, _ROLL_VARIABLE: f"/proc/{os.getpid()}/fd/{self._fd}"}
+
+    def agents(self) -> set[int]:
+        return set(map(int, os.pread(self._fd, os.fstat(self._fd).st_size, 0).split()))
+
+
+def enrol(agent: int) -> None:
+    path, name = os.environ.get(_ROLL_VARIABLE, ""), os.environ.get(_SUPERVISOR_VARIABLE)
+    with contextlib.suppress(OSError):  # There is no supervisor, or it is on another host.
+        if os.readlink(path) == f"/memfd:{name} (deleted)":
+            with open(path, "ab") as roll:
+                roll.write(b"%d\n" % agent)
+
+
+def _name_process(pid: int) -> str:
     """A launcher may pass its environment on to other hosts, where the number means another process."""
     return f"{socket.gethostname()}:{pid}"
 
 
 def is_supervised() -> bool:
-    return os.environ.get(SUPERVISOR_VARIABLE) == name_process(os.getppid())
+    return os.environ.get(_SUPERVISOR_VARIABLE) == _name_process(os.getppid())

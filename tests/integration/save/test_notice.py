@@ -15,6 +15,7 @@ from history.isolation import is_possible
 from hosted import Hosted
 from proxy import PUT, before_nodes, holding
 
+from shardline import Checkpointer
 from shardline.limits import NOTICE_SECONDS
 
 SUPPORT = Path(__file__).parents[2] / "support"
@@ -174,6 +175,17 @@ def test_run_outlives_its_command_until_the_commit(cluster, uploads_held, how, s
         assert run.wait(PATIENCE) == status
         assert cluster.steps("run") == [3]
         assert "may not be committed" not in run.stderr.read()
+
+
+def test_run_waits_for_an_agent_that_an_earlier_program_has_started(cluster, uploads_held):
+    with Checkpointer(cluster.store, "earlier", rank=0, world_size=1, launch="first", host=cluster.host("a")):
+        pass
+    with job(cluster, before=RUN) as (run,):
+        tell_to_exit(run, 3)
+        assert_alive_for_a_while(run)
+        uploads_held.close()
+        assert run.wait(PATIENCE) == 3
+        assert cluster.steps("run") == [3]
 
 
 def test_run_has_the_snapshot_committed_while_the_program_s_handler_hangs(hosted_folder):
