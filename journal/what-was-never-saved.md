@@ -1,4 +1,4 @@
-# Four wrong resumes that no release can mend
+# Can any rule mend the last four wrong resumes?
 
 Each of these was on the list of bugs. For each, two histories leave a reader with just the same evidence, and need different answers. So any rule is wrong for one of them, unless it refuses both, and one of the two is the common case that must work.
 
@@ -37,3 +37,8 @@ The other three were read, and not run.
 - **DeepSpeed:** the proof holds, since the value was never stored. The warning looks for other keys of a module and for an optimizer's own method, so it misses a hook of an optimizer, and code that changes a value under the same key.
 - **Lightning:** it holds for a loader with no length, or a false one. A true length tells the two apart, at the price of reading ahead. No loader is known that needs this.
 - **FUSE:** it proves that B may resume from an older step. It does not prove that A's commit must be destroyed. If each mount wrote under names of its own, and deleted only what it knew to be dead, both would survive, and the fork could be reported once the caches agree.
+
+## What followed
+
+A stage is now refused if an argument of its scheduler's constructor is not the stored one. That needs no word from other ranks, and `may_differ` takes the stored value. It also refuses a pipeline whose settings were all changed on purpose, which has that remedy. To keep the fresh value would have been silently wrong for that one.
+All four stay on the list of bugs, in what is left of them. Records with a name for each mount were not built, since every rule would then have to merge two histories.

@@ -10,7 +10,8 @@ import socket
 
 from shardline import linux
 
-_SUPERVISOR_VARIABLE, _ROLL_VARIABLE = "SHARDLINE_SUPERVISOR", "SHARDLINE_SUPERVISOR_ROLL"
+_VARIABLE = "SHARDLINE_SUPERVISOR"
+"""The supervisor's name, and the path of its roll."""
 END_IS_NEAR = signal.SIGURG
 """Tells an agent that its job has had SIGTERM. One that is still starting ignores it."""
 
@@ -20,14 +21,14 @@ class Roll:
 
     def __init__(self) -> None:
         self._fd = linux.memfd_create(name := _name_process(os.getpid()))
-        self.variables = {_SUPERVISOR_VARIABLE: name, _ROLL_VARIABLE: f"/proc/{os.getpid()}/fd/{self._fd}"}
+        self.variables = {_VARIABLE: f"{name} /proc/{os.getpid()}/fd/{self._fd}"}
 
     def agents(self) -> set[int]:
         return set(map(int, os.pread(self._fd, os.fstat(self._fd).st_size, 0).split()))
 
 
 def enrol(agent: int) -> None:
-    path, name = os.environ.get(_ROLL_VARIABLE, ""), os.environ.get(_SUPERVISOR_VARIABLE)
+    name, _, path = os.environ.get(_VARIABLE, "").rpartition(" ")
     with contextlib.suppress(OSError):  # There is no supervisor, or it is on another host.
         if os.readlink(path) == f"/memfd:{name} (deleted)":
             with open(path, "ab") as roll:
@@ -40,4 +41,4 @@ def _name_process(pid: int) -> str:
 
 
 def is_supervised() -> bool:
-    return os.environ.get(_SUPERVISOR_VARIABLE) == _name_process(os.getppid())
+    return os.environ.get(_VARIABLE, "").rpartition(" ")[0] == _name_process(os.getppid())

@@ -165,8 +165,8 @@ def test_no_stage_gets_another_s_rates_from_a_step_that_has_one_scheduler(health
 
 
 def warnings_of_a_scheduler_with_no_first_rates(store, run):
-    model = nn.ModuleDict({str(rank := dist.get_rank()): nn.Linear(2, 2)})
-    scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(torch.optim.SGD(model.parameters()), patience=10 + rank)
+    model = nn.ModuleDict({str(dist.get_rank()): nn.Linear(2, 2)})
+    scheduler = torch.optim.lr_scheduler.ReduceLROnPlateau(torch.optim.SGD(model.parameters()), patience=10)
     state = {"model": model, "optimizer": scheduler.optimizer, "scheduler": scheduler}
     with Checkpointer(store, run, timeout=PATIENCE, may_differ=["scheduler.*"]) as ckpt:
         ckpt.stores_tree = False
@@ -178,3 +178,37 @@ def warnings_of_a_scheduler_with_no_first_rates(store, run):
 
 def test_such_a_step_warns_of_a_scheduler_that_has_no_first_rates_too(healthy):
     assert on_ranks(healthy, 2, warnings_of_a_scheduler_with_no_first_rates, secrets.token_hex(8)) == [1, 1]
+
+
+def resume_with_settings(store, run, kind):
+    def state_with(setting):
+        model = nn.ModuleDict({str(dist.get_rank()): nn.Linear(2, 2)})
+        optimizer, kinds = torch.optim.SGD(model.parameters()), torch.optim.lr_scheduler
+        scheduler = kinds.StepLR(optimizer, 100 if kind == "milestones" else setting)
+        if kind != "plain":
+            inner = [kinds.ConstantLR(optimizer), scheduler]
+            scheduler = kinds.SequentialLR(optimizer, inner, [setting if kind == "milestones" else 5])
+        return {"model": model, "optimizer": optimizer, "scheduler": scheduler}
+
+    found = []
+    for number, settings in enumerate([(100, 100), (100, 200)]):
+        saved, state = (state_with(settings[dist.get_rank()]) for _ in range(2))
+        saved["optimizer"].step()
+        saved["scheduler"].step()
+        with Checkpointer(store, f"{run}-{number}", timeout=PATIENCE, may_differ=["scheduler.*"]) as ckpt:
+            ckpt.stores_tree = False
+            ckpt.commit(1, saved)
+        with Checkpointer(store, f"{run}-{number}", timeout=PATIENCE) as ckpt:
+            try:
+                ckpt.restore(state)
+                found.append(state["scheduler"].state_dict() == saved["scheduler"].state_dict())
+            except InvalidInputError as error:
+                found.append(str(error).partition(" was saved. ")[2].partition(" here")[0])
+    return found
+
+
+@pytest.mark.parametrize("kind", ["plain", "within another", "milestones"])
+def test_no_stage_gets_another_s_setting_from_such_a_step(healthy, kind):
+    found = on_ranks(healthy, 2, resume_with_settings, secrets.token_hex(8), kind)
+    refusal = "It is [100], and [200]" if kind == "milestones" else "It is 100, and 200"
+    assert found == [[True, True], [True, refusal]]
