@@ -16,6 +16,7 @@
 | `test_a_warning_of_a_slow_host_counts_only_if_it_is_true` | It plants the same false warning in `why_slower`. |
 | `test_another_run_s_commits_do_not_begin_the_wait_for_a_lost_host_anew` | It allowed 7 s from the rescue's commit, and so depended on how long the join took. It failed before the census too, once joins had changed. It now allows 13 s from the start of the restore, as its neighbour does. A wait that began anew at that commit would take over 14 s. |
 | `succession.py`, the simulator's check of first saves | It raised `KeyError` if a job went on from a reader whose pin full storage had refused (seed 662108 with no servers). It now judges that save by the commit which the reader got. |
+| `test_open_seeds.py` | Its two seeds tell other stories now that the messages have changed, and no longer reach their bug. That stays open, and `test_old_disks_on_all_voters_stop_the_store_only_if_they_have_other_steps` still expects it. |
 | `test_strangers.py`, `test_host_folders.py`, `test_security.py` | They send `AskHolding` in place of `HasWork`. |
 | Nine planted bugs in `timekeeper.py`, `missing.py`, `search.py`, `patience.py` and `rescue.py` | Each is the same breach in the new files, and must be found by the same case or seeds. |
 

@@ -242,4 +242,4 @@ def test_readers_that_poll_slow_storage_do_not_hold_a_restart_up():
     seconds = []
     for readers in 0, 32:
         tell(lambda story, readers=readers: seconds_of_a_restart(story, readers), hosts=3)
-    assert seconds[1] < 2 * seconds[0], seconds
+    assert seconds[1] < 1.5 * seconds[0], seconds

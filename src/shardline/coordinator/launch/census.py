@@ -12,6 +12,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from itertools import islice
 
 from shardline.coordinator.context import LeaderContext
+from shardline.coordinator.launch.chooser import LAST_WORD_SECONDS
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.patience import Streak
 from shardline.coordinator.records import hosts
@@ -123,7 +124,7 @@ class Census:
         began, machines = clock.now(), defaultdict[str, dict[str, int]](dict)
         with contextlib.suppress(ShardlineError):  # while the storage fails, no search is whole
             cards = await self._context.addresses_left(self._launch)
-            calling = self._membership.addresses(in_touch_at=clock.now(), seconds=FALLBACK_SECONDS)
+            calling = self._membership.addresses(clock.now(), LAST_WORD_SECONDS + record.world_size / _RANKS_PER_SECOND)
             away = [each for each in hosts.recorded(record) if each.address and each.address not in calling]
             for address in sorted({*cards, *(each.address for each in away)} - calling):
                 machines[_machine_of(address)][address] = record.roster or 0
