@@ -70,6 +70,21 @@ They replace `timekeeper.py`, `missing.py`, `search.py`, `choice.py` and the old
 - In a folder or a bucket, all changes of read-only launches that wait share one record. Changes of jobs do not share one, since some of their rules look at what the leader has published, and would miss an earlier change of the same batch.
 - A rescue gives way on a host's link only while a launch that may save is reading.
 
+### Figures
+
+These are from real processes on a busy machine, and mostly from one run each. The first column is of the last release.
+
+| | Before | With the census |
+|---|---|---|
+| A restart beside 1, 32 and 256 readers that poll a bucket with 50 ms of latency | It never joined beside 32 | 1.2, 1.7 and 4.6 s |
+| A rescue without and beside five slow readers, in a folder; on servers | 2 to 7 s and 51 s | 1.5 and 1.6 s; 2.8 and 3.3 s |
+| Other readers after one is lost | 60 s each time | 0.1 to 0.4 s |
+| A restart that leaves out a leader whose requests take 6 s | 174 s | 9 s in four runs |
+| The coordinator's host, or its rack, is lost in a folder | 12.7 s; 21.1 s | 11.6 s; 8.8 s |
+| A host, or a rack, is lost without `"held"` | 40.6 s; up to 101 s | 33.8 s; 34.6 s |
+
+Beside 256 readers the restart first took 15.7 s on three cores. Each reader's loop searched the run's launches for its own record dozens of times a round. With that cached, and on seven cores, it took 4.6 s. The leader still runs a loop for each reader.
+
 ### Wrong versions, and the planted bugs that show them
 
 | Tempting version | Planted bug |
@@ -87,7 +102,8 @@ They replace `timekeeper.py`, `missing.py`, `search.py`, `choice.py` and the old
 - The chooser's best may be a save that a reader does not wait for. The reader then went to the last commit, and past the held snapshot. One drill in 100 showed it, through `flush`. Such saves are now left out of the census.
 - A new leader calls a snapshot `staged` once it has waited 10 s for a host. The chooser took that for proof that it was never held, and gave its silent holders 10 s. A case that was written for a planted bug showed it. Under a leader that lacks hosts, `staged` now proves nothing.
 - A restore of `"held"` passes over a snapshot that a live job is still mirroring, and then took it for lost. It warned, and a second writer freed it (seed 670183). A job that goes on now decides such snapshots itself.
-- A restart that judged the old leader's storage only as it joined missed storage that became slow in the same second. It now keeps looking until its first restore has ended.
+- A rescue took a restart that only waited for it for one that was reading, and so gave way to all readers on that host: 41 s on servers.
+- A restart that judged the old leader's storage only as it joined missed storage that became slow in the same second. It now keeps looking until its first restore has ended, and compares that wait with a write of its own, since storage may be slow only for writes.
 
 ### What it has not done
 

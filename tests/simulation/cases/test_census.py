@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from shardline.agent.link import HostLink
 from shardline.coordinator.launch.chooser import Count, choose
 from shardline.format.records import Attempt
 from shardline.protocol.census import Copy, Holding, Stage
@@ -179,6 +180,20 @@ def test_a_flush_times_out_if_the_leader_hears_no_host_of_a_save_that_a_restart_
         assert "If no agent runs" in str(await asyncio.wait_for(flush(cluster, timeout=5), 15))
 
     play(script, Shape(domains=3, hosts=3))
+
+
+def test_a_rescue_gives_way_to_no_reader_while_a_restart_on_its_host_waits(upload_seconds, monkeypatch):  # noqa: F811
+    async def script(cluster, history):
+        await outcomes(job := start(cluster, history, ["host0"], [Action("snapshot"), FOR_GOOD]), 1)
+        job.kill()
+        start(cluster, history, ["host0"], [Action("restore")])
+        await asyncio.sleep(2)
+        assert await restored(start(cluster, history, ["host1"], [HELD], read_only=True), history, 3) == [1]
+        assert sizes and not any(sizes)
+
+    sizes, serving = [], HostLink.serving_a_restore
+    monkeypatch.setattr(HostLink, "serving_a_restore", lambda link, size: sizes.append(size) or serving(link, size))
+    play(script, Shape(domains=3, hosts=2))
 
 
 def test_a_reader_that_is_frozen_delays_no_other_and_keeps_no_arena():
