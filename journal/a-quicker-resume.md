@@ -63,3 +63,7 @@ What remains with 16 ranks is flat too: 270 ms in the worker and for two small r
 ## The hang
 
 Two runs of an earlier script had hung. It forked its ranks from a process with threads. `benchmarks.ratios` forks them from a server that has none, and dumps the stacks of all its processes if no lap begins for 300 s. No run of it has hung, so the cause is not known.
+
+## A test that followed
+
+`test_a_save_in_the_middle_of_a_restore_is_refused` begins its save from a patch of `Pinned.fill`. A plain restore now calls `fill_flat` directly, so no save began and the test failed. It patches that method now, and asserts the same.

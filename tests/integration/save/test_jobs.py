@@ -193,7 +193,7 @@ def test_a_save_in_the_middle_of_a_restore_is_refused(healthy: Cluster) -> None:
     """A signal handler could otherwise commit arrays that are partly of the restored step."""
     with healthy.launch("half-restored", 1) as job:
         job.commit(1)
-        interrupt = mock.patch("shardline.worker.restore.pinned.Pinned.fill", lambda *_, **__: job.begin(2))
+        interrupt = mock.patch("shardline.worker.restore.pinned.Pinned.fill_flat", lambda *_, **__: job.begin(2))
         with interrupt, pytest.raises(InvalidInputError, match="mix two steps"):
             job.restore_tensor(tensor_of(1))
     assert healthy.steps("half-restored") == [1]
