@@ -96,3 +96,8 @@ The leader's loop and the disks were never the limit. Agents spent 8 CPU seconds
 
 The large run took 295 core-hours, of which 78 went to starting the machines and copying the programs. Two small clusters took 11. The first rehearsal hung in the benchmark itself: machine 0 sent two lines in a row, and the reader's buffer swallowed the second.
 One TCP stream between two machines gave 60 to 90 MB/s, and eight gave twice that, so the link is measured with 16. A machine's first touch of a page ran at 0.4 GB/s, and a later one at 7 to 12, so we touched most of the memory before the run.
+
+## The second run
+
+Since the first run, a census chooses a restart's step, all links are encrypted, replicas are compared in one pass, and joins and restores have changed. What have those changes gained or cost at the full count, and does the job still resume with every byte right?
+One machine cannot say, because the census waits for the slowest of hundreds of hosts, and encryption competes with the links for each machine's cores. The sizes are those of the first run, so that the tables can be compared.
