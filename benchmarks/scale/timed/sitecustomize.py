@@ -10,6 +10,7 @@ from typing import Any
 
 
 def time_requests(host: str) -> None:
+    from shardline.format.segments import Scattered
     from shardline.protocol.messages import Queued
     from shardline.rpc.client import Client
 
@@ -32,7 +33,8 @@ def time_requests(host: str) -> None:
             return reply
         finally:
             ended, payload = monotonic(), options.get("payload", options.get("into")) or b""
-            size = sum(map(len, payload)) if isinstance(payload, list) else len(payload)
+            parts = payload if isinstance(payload, list) else [payload]
+            size = sum(part.size if isinstance(part, Scattered) else len(part) for part in parts)
             times = f"{began:.4f} {answered or ended:.4f} {ended:.4f}"
             os.write(log, f"{type(request).__name__} {times} {size} {failed} {address}\n".encode())
 
