@@ -7,6 +7,8 @@ On many machines, how far is each phase from what the hardware allows, and is th
 
 **At 8150225a, a save takes 2.2 times its limit, a resume 2.4 to 2.5 times, and a snapshot 5.5 times.** While all machines are at work, the links are 63 to 100% full. Most of the rest is a tail from a few slow machines, whose work nobody takes over. Fixed costs are small beside these slow links, and would be the larger part beside real ones.
 
+[A second run](#the-second-run), at 6d64cbb1, had slower machines and was stopped before it had resumed.
+
 ## The run
 
     python -m benchmarks.scale.fleet --dense --writers 2048 --readers 3072 --ranks-per-host 8 --hosts-per-rack 2 \
@@ -26,7 +28,7 @@ Hosts share machines because beyond 256 machines this network delays the first p
 
 ## The table
 
-A restart loses one host in the middle of a snapshot, and resumes from memory at once. The resume from the nodes has new agents and no page cache. The snapshot is the median one of four. [The whole output](../benchmarks/results/fleet_dense.txt) lists every kind of request.
+A restart loses one host in the middle of a snapshot, and resumes from memory at once. The resume from the nodes has new agents and no page cache. The snapshot is the median one of four. The whole output, which lists every kind of request, is `benchmarks/results/fleet_dense.txt` at a03ba654.
 
 | Seconds, unless it says otherwise | Join | First save | Snapshot | Later save | Resume from memory | Snapshot after it | Resume from nodes |
 |---|---|---|---|---|---|---|---|
@@ -101,3 +103,90 @@ One TCP stream between two machines gave 60 to 90 MB/s, and eight gave twice tha
 
 Since the first run, a census chooses a restart's step, all links are encrypted, replicas are compared in one pass, and joins and restores have changed. What have those changes gained or cost at the full count, and does the job still resume with every byte right?
 One machine cannot say, because the census waits for the slowest of hundreds of hosts, and encryption competes with the links for each machine's cores. The sizes are those of the first run, so that the tables can be compared.
+
+**The run answers only a part of that. It was stopped 46 s into the resume from memory, so no byte of 6d64cbb1 has been checked at the full count.** Saves and snapshots took 2.2 to 2.5 times as long as before, on machines that lost far more of their CPU to the hypervisor. That used up the time for which we could hold them. Nothing had hung, both saves were committed, and all eight snapshots were held.
+A rehearsal of the same product on 9 machines, from 64 ranks onto 96, lost a host and resumed from memory and from the nodes. Every byte of 6.6 GB was right both times, and no step was lost.
+
+### The second table
+
+This is one run, with the command and the sizes of the first. [The whole output](../benchmarks/results/fleet_dense.txt) lists every kind of request. Three nodes left no record when they were stopped. The limit of a save therefore counts 61 nodes, and would be about 6.0 s with all 64.
+
+| Seconds, unless it says otherwise | Join | First save | Snapshot | Later save |
+|---|---|---|---|---|
+| **Took** | **2.1** | **33.8** | **47.3** | **31.2** |
+| Limit |  | 6.3 | 3.5 | 6.3 |
+| Took, over the limit |  | 5.4 | 13.6 | 5.0 |
+| The limit counts | no bytes | a stall of 0.16, and 96.0 GB through the nodes' links | a stall of 0.16, and 625 MB through a link | a stall of 0.16, and 96.0 GB through the nodes' links |
+| Hosts have joined: half, 90%, last | 2.0 / 2.1 / 2.1 |  |  |  |
+| Their stall is over: half, 90%, last |  | 0.15 / 0.30 / 2.4 | 0.13 / 0.24 / 0.49 | 0.13 / 0.23 / 0.44 |
+| They ask for or send the first byte: half, 90%, last |  | 5.3 / 5.4 / 6.2 | 0.89 / 1.0 / 1.3 | 0.94 / 1.1 / 1.6 |
+| **They are done**: half, 90%, last | 2.1 / 2.1 / 2.1 | 28.0 / 31.8 / 33.2 | 11.3 / 22.7 / 47.1 | 24.1 / 29.3 / 30.6 |
+| The tail | 0.031 | 1.3 | 24.4 | 1.2 |
+| A rank's stall: typical, slowest 1% |  | 0.11 / 1.3 | 0.100 / 0.36 | 0.100 / 0.33 |
+| A `PutFragment`: typical, slowest 1% |  | 3.9 / 20.6 |  | 4.1 / 20.6 |
+| A `PutMirror`: typical, slowest 1% |  |  | 7.8 / 23.8 |  |
+| Hosts: % computing, sending, disk, waiting | 17 / 0 / 0 / 83 | 9 / 10 / 0 / 81 | 24 / 9 / 0 / 67 | 10 / 11 / 0 / 79 |
+| ... they wait for (%) | the leader 64, no request 17, the other hosts 3 | a node's answer 46, the leader 17, the other hosts 12 | the other hosts 40, bytes to or from a partner 23, the leader 3 | a node's answer 52, the other hosts 15, bytes to or from a node 6 |
+| ... their cores in use (%) | 9 | 6 | 13 | 7 |
+| ... a machine's CPU seconds in all: workers, agents | 0.44 / 0.21 | 1.4 / 5.5 | 1.3 / 12.6 | 1.1 / 5.1 |
+| Nodes: % computing, sending, disk, waiting | 6 / 0 / 0 / 94 | 21 / 9 / 0 / 69 | 9 / 0 / 1 / 90 | 24 / 10 / 0 / 66 |
+| Leader: % computing, sending, disk, waiting | 54 / 0 / 0 / 46 | 27 / 0 / 0 / 73 | 33 / 0 / 0 / 67 | 31 / 0 / 0 / 69 |
+| Hosts' first half, last tenth, last: done | 2.0 / 2.1 / 2.1 | 23.9 / 32.5 / 33.2 | 7.8 / 32.5 / 47.1 | 19.3 / 30.0 / 30.6 |
+| Hosts' first half, last tenth, last: MB moved | 0 / 0 / 0 | 374 / 377 / 388 | 299 / 373 / 311 | 374 / 372 / 381 |
+| Hosts' first half, last tenth, last: requests given up | 0 / 0 / 0 | 0.86 / 0.81 / 1 | 0 / 6.8 / 15 | 0.62 / 0.58 / 1 |
+| Hosts' first half, last tenth, last: link's MB/s | 198 / 190 / 72.6 | 199 / 175 / 134 | 194 / 185 / 284 | 196 / 176 / 248 |
+| Hosts' first half, last tenth, last: % of CPU stolen | 1.9 / 6.7 / 31.5 | 3.5 / 9.2 / 9.8 | 4.7 / 27.8 / 51.1 | 4.3 / 7.2 / 4.1 |
+| Nodes' first half, last tenth, last: have 98% of their bytes |  | 15.7 / 25.3 / 29.4 |  | 11.1 / 21.0 / 29.9 |
+| Nodes' first half, last tenth, last: MB |  | 1,524 / 1,493 / 1,455 |  | 1,711 / 1,666 / 1,508 |
+| Nodes' first half, last tenth, last: % of CPU stolen |  | 2.4 / 38.5 / 46.6 |  | 5.8 / 41.5 / 61.8 |
+
+| GB/s: median, slowest | Machines | Cores | Copy | Read | Link | Disk write | Disk read |
+|---|---|---|---|---|---|---|---|
+| Hosts | 128 | 8 | 21.1 / 7.0 | 50.7 / 18.5 | 0.19 / 0.065 | 3.1 / 1.6 | 3.6 / 1.6 |
+| Nodes | 61 | 4 | 20.1 / 10.0 | 37.3 / 18.5 | 0.26 / 0.062 | 3.2 / 1.5 | 3.5 / 1.8 |
+| Leader | 1 | 4 | 26.9 / 26.9 | 46.7 / 46.7 | 0.31 / 0.31 | 3.7 / 3.7 | 3.8 / 3.8 |
+
+### The machines were not the same
+
+The median link measured 189 MB/s before both runs, so the limits hardly moved. But in the four snapshots, 59% of the hosts' machines lost a twentieth or more of their cores, against 14% in the first run. So we also compare machines that lost about as much. That is only a partial cure, since a quiet machine's partner may be a slow one.
+
+| Medians in the four snapshots: first run / second | Under 1% stolen | 1 to 5% | 5 to 20% | Over 20% |
+|---|---|---|---|---|
+| Samples, each a machine in a snapshot | 327 / 42 | 115 / 169 | 60 / 218 | 10 / 83 |
+| A host's mirror is done (s) | 4.8 / 7.1 | 5.1 / 7.8 | 7.1 / 11.3 | 17.4 / 21.5 |
+| The CPU seconds of a machine's agents | 3.8 / 7.0 | 4.4 / 8.6 | 5.9 / 11.3 | 8.5 / 17.9 |
+| ... and the same in the later save | 4.4 / 4.2 | 4.7 / 4.6 | 5.2 / 5.3 | 5.8 / 6.6 |
+| A rank's stall (s) | 0.14 / 0.088 | 0.14 / 0.094 | 0.15 / 0.10 | 0.17 / 0.18 |
+
+### What moved
+
+No change was run by itself, so each cause here is a likely one and not a proven one.
+
+- **The typical stall fell from 0.14 to 0.10 s,** in every snapshot and despite the slower machines. That fits the comparison of replicas in one pass. The job waits for its slowest rank, though, and that rose from 0.34 to 0.49 s.
+- **A snapshot costs the agents about twice the CPU,** at every level of theft, while a save costs them what it did. Mirrors are now encrypted, and go in 16 pieces at once in place of 8. Snapshots also lasted longer, and an agent uses some CPU while it waits. We tried to time them with and without TLS on one machine, but it was overloaded, and all four tries ran out of time.
+- **The restart asks for its first byte sooner,** census included: after 3.4 / 3.8 / 9.5 s for half, 90% and the last of the hosts, against 5.1 / 5.7 / 12.7 s. Its case was easier, since the last snapshot was already held when the host was lost. The logs do not say which step it chose.
+- **A machine's agents use 0.21 CPU seconds in the join, against 0.64.** They now start without the command line. The join as a whole was no shorter.
+
+### What is within the machines' noise
+
+The join's 2.1 s against 1.9 is. So are the saves' 34 and 31 s against 15 and 12, the 5.3 s against 2.7 until the first save's first byte, and the slowest stalls: these runs cannot tell a cost of the changes from the theft. The same holds for how much of a snapshot's 47 s against 19 is ours. Within this run alone, snapshots took 33 to 52 s.
+In the resume, agents on machines with under 5% stolen used 9.4 CPU seconds for each GB that they took in, against 8.1. That compares a resume's first 46 s with a whole one.
+
+### What stands in the way
+
+**A slow machine still sets the time of every phase that moves bytes, and nobody takes over enough of its work.**
+
+| | The measurement |
+|---|---|
+| The slowest mirror | Half of the hosts are done after 11 s, and the last after 47 s. It lost 51% of its cores. In each of the eight snapshots, a machine's time correlates with its theft by 0.7 or more. |
+| Slow nodes get their full share | The first half of the nodes have their bytes after 11 s, and the last after 30 s. It lost 62% of its cores, and still got 1.5 GB against their 1.7. Hosts wait for a node's answer 52% of the time. |
+| The slowest reader | From 20 to 45 s, the median machine took in 103 MB/s and the slowest 18, against 140 and 35 before. When we stopped, they had 3.8 and 0.5 of about 10 GB. At that pace the slowest needed nine more minutes. |
+| Slow hosts turn their peers away | Nine agents answered "this host gets no word from storage", and peers went around them 918 times in 20 s. Eight were on machines that lost 22 to 61% of their cores. The rule is older than the first run, which never met it. We do not know whether it helped or hurt. |
+| A mirror's CPU | It doubled, as above. The next test is a few machines that run both commits in turn, and this one also with `SHARDLINE_TLS=off`. |
+
+### What the second run cost, and what went wrong
+
+It took 294 core-hours, and the rehearsal 3. We had allowed 350, which left room for a run only a fifth longer than the first. We stopped once the slowest readers' rates showed that the resume could not end within that.
+The benchmark takes seven snapshots before it fails the job, and they used five minutes here. A repeat should take fewer, and should look at the stolen CPU in its first minute, since the measured rates did not show it in the median.
+The rehearsal showed that the benchmark counted three bytes for each request that is read in place. That was fixed before the large run.
+The warning that snapshots are held back is printed by every rank, in 77 different wordings. It came to 1,312 lines and 695 kB on one machine with 16 ranks.
