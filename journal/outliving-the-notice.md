@@ -84,4 +84,4 @@ Where such a handler hangs, the scheduler kills the agents while the job may sti
 ## An agent that was there before
 
 An independent tester ran a short program and then `shardline run` in one pod. The trainer used the first program's idle agent, which was no child of `run`. So after a crash `run` exited at once, and the held step died with the pod.
-A worker now enters such an agent in a nameless file of the supervisor's, which stops and awaits it like its own. To stop every agent of the user would have reached other jobs on the host. `run` cannot learn that agent's exit status, so it does not warn if the agent runs out of time.
+A worker now enters such an agent in a nameless file of the supervisor's, which stops and awaits it like its own. The agent names itself for that. The first fix asked the kernel, which names another process while the agent starts, and the same tester lost 17 held steps so. To stop every agent of the user would have reached other jobs on the host. `run` cannot learn that agent's exit status, so it does not warn if the agent runs out of time.

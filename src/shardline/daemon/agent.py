@@ -34,7 +34,7 @@ from shardline.rpc.host_token import host_token, take_access_variables
 from shardline.rpc.metrics import Metric
 from shardline.rpc.racks import named_rack
 from shardline.rpc.server import listen
-from shardline.runtime.supervisor import END_IS_NEAR
+from shardline.runtime.supervisor import END_IS_NEAR, name_for_the_roll
 
 _SHARED_MEMORY, _OFF = Path("/dev/shm"), Path("off")
 
@@ -97,7 +97,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     offices = _offices(store, host, peer_ports, key_loans.objects if key_loans else None)
     freeing.start()
     role = Agent(store, token, peer_listener, settings.warm, host, folders, offices, _open_archive)
-    role.rack, role.key_loans = rack, key_loans
+    role.rack, role.key_loans, role.process = rack, key_loans, name_for_the_roll()
 
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)

@@ -24,15 +24,27 @@ class Roll:
         self.variables = {_VARIABLE: f"{name} /proc/{os.getpid()}/fd/{self._fd}"}
 
     def agents(self) -> set[int]:
-        return set(map(int, os.pread(self._fd, os.fstat(self._fd).st_size, 0).split()))
+        """In another PID namespace, a number means another process."""
+        names = (each.partition("@") for each in os.pread(self._fd, os.fstat(self._fd).st_size, 0).decode().split())
+        return {int(pid) for pid, _, namespace in names if namespace == _pid_namespace()}
 
 
-def enrol(agent: int) -> None:
+def name_for_the_roll() -> str:
+    return f"{os.getpid()}@{_pid_namespace()}"
+
+
+def enrol(agent: str) -> None:
     name, _, path = os.environ.get(_VARIABLE, "").rpartition(" ")
     with contextlib.suppress(OSError):  # There is no supervisor, or it is on another host.
         if os.readlink(path) == f"/memfd:{name} (deleted)":
-            with open(path, "ab") as roll:
-                roll.write(b"%d\n" % agent)
+            with open(path, "a") as roll:
+                roll.write(f"{agent}\n")
+
+
+def _pid_namespace() -> str:
+    with contextlib.suppress(OSError):
+        return os.readlink("/proc/self/ns/pid")
+    return "unknown"
 
 
 def _name_process(pid: int) -> str:

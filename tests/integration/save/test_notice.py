@@ -26,6 +26,12 @@ A_WHILE = 1.0
 """A process that nothing holds is gone sooner."""
 AT_ONCE = NOTICE_SECONDS - 5
 """One that is gone by then has not been held, since its commit is held up."""
+SLOW_AGENT = """
+import pathlib, sys, time
+if "agent" in sys.orig_argv:
+    pathlib.Path(__file__).with_name("starting").touch()
+    time.sleep(3)
+"""
 
 
 @contextlib.contextmanager
@@ -186,6 +192,22 @@ def test_run_waits_for_an_agent_that_an_earlier_program_has_started(cluster, upl
         uploads_held.close()
         assert run.wait(PATIENCE) == 3
         assert cluster.steps("run") == [3]
+
+
+def test_run_waits_for_another_program_s_agent_that_was_still_starting(cluster, uploads_held, tmp_path):
+    """The kernel then names that program as the other end of the worker's socket."""
+    (tmp_path / "sitecustomize.py").write_text(SLOW_AGENT)
+    reader = f"import shardline; shardline.Checkpointer({cluster.store!r}, 'other', rank=0, world_size=1, launch='a', "
+    reader += f"host={cluster.host('a')!r}).restore({{}}); import sys; sys.stdin.read()"
+    environment = os.environ | {"PYTHONPATH": str(tmp_path)}
+    with subprocess.Popen([sys.executable, "-c", reader], env=environment, stdin=subprocess.PIPE):
+        eventually((tmp_path / "starting").exists)
+        with job(cluster, before=RUN) as (run,):
+            tell_to_exit(run, 3)
+            assert_alive_for_a_while(run)
+            uploads_held.close()
+            assert run.wait(PATIENCE) == 3
+            assert cluster.steps("run") == [3]
 
 
 def test_run_has_the_snapshot_committed_while_the_program_s_handler_hangs(hosted_folder):
