@@ -144,6 +144,7 @@ Each page records one design decision: the problem, the options that were tried 
 
 - [The stored tree](the-stored-tree.md)
 - [A value that differs goes to its own rank or its own group, or is refused](values-that-differ.md)
+- [Can any rule mend the last four wrong resumes?](what-was-never-saved.md)
 - [Where a PyTorch program gets what its own files give](as-with-pytorch-s-files.md)
 - [What sound memory must cover](what-sound-memory-must-cover.md)
 - [Experts as views, converted names and new parameters](models-that-change.md)
