@@ -2,7 +2,7 @@
 
 The work on [the stall](comparing-in-one-pass.md), [the resume](a-quicker-resume.md), [devices](a-kept-clone.md) and [the links](encrypted-by-default.md) was mostly timed on a busy machine or on earlier commits, and left three suspected regressions. These runs are from an idle EPYC VM with 32 cores, in three sittings. In each, 8150225a ("before") and the new code took turns three times, each with its own environment and compiled files.
 
-A driver called the functions of `benchmarks/ratios.py`, on the branch `figures-trial`. It differs from that command in two ways: it saves only once before the restores, and it makes two tries, so a run's median is their mean. DCP and the plain files were timed only in the new code's runs, but for the tiny job. Every restored byte was checked. Times are in ms, with commas between tries and semicolons between runs.
+A driver called the functions of `benchmarks/ratios.py`. It is not kept, and it differs from that command in two ways: it saves only once before the restores, and it makes two tries, so a run's median is their mean. DCP and the plain files were timed only in the new code's runs, but for the tiny job. Every restored byte was checked. Times are in ms, with commas between tries and semicolons between runs.
 
 A dash is a part that the driver's time limit cut off. That happened in the first run of each sitting, which was always much slower, probably because the VM's memory had never been touched. No stacks were taken, so a hang is not ruled out there. The other cut came at the end of a run that had used its time.
 
@@ -14,7 +14,7 @@ A dash is a part that the driver's time limit cut off. That happened in the firs
 | A NumPy snapshot of one rank | Probably real, by about 15%. The cause is not known. |
 | Loans to devices | Real for a lone rank, by a quarter. Eight ranks gain as much, so the loans stay. |
 | New: a NumPy `save` of one rank, after a restore | Real, from about 90 to 120 ms for 1 GiB. The cause is not known. |
-| New: a commit of 3,000 small tensors | Real, from about 140 to 255 ms. The cause is not known. |
+| New: a commit of 3,000 small tensors | Real, from about 140 to 255 ms. It came with TLS. |
 
 ### The cold restore under HSDP
 
@@ -88,7 +88,7 @@ This is the second sitting, and "after" is adc208bd.
 | A tiny job that saves: ours / DCP's | 1516 / 691; 1628 / 757; 1866 / 840 | 714 / 900; 680 / 714; 637 / 726 |
 | ... that loads | 1673 / 733; 1725 / 760; 1665 / 988 | 721 / 802; 616 / 712; 658 / 737 |
 
-Most of the gain is in the join. The commit of small tensors has lost about 110 ms in every run, and its stall nothing. A search through the commits failed on an import of its own script, and was not repeated.
+Most of the gain is in the join. The commit of small tensors has lost about 110 ms in every run, and its stall nothing. Two later searches through the commits, at half the size and with three runs each, put the whole loss at bd11be79, which encrypts the links. Its later commits took 145 to 198 ms, and its parent's 86 to 127. The messages are small, so the cipher is not the likely cause. A wait for the GIL at each record is, but that was not measured.
 
 ## Saves
 

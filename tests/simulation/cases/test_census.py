@@ -258,3 +258,28 @@ def test_readers_that_poll_slow_storage_do_not_hold_a_restart_up():
     for readers in 0, 32:
         tell(lambda story, readers=readers: seconds_of_a_restart(story, readers), hosts=3)
     assert seconds[1] < 1.5 * seconds[0], seconds
+
+
+@pytest.mark.parametrize("rounds", [1, 3])
+def test_a_restore_in_its_last_round_does_not_go_back_behind_a_snapshot_that_can_still_commit(monkeypatch, rounds):
+    """A new leader has yet to hear of the snapshot, and the job that has taken it cannot be asked to commit."""
+
+    async def script(cluster, history):
+        late = Action("restore", 3, is_held=True)
+        job = start(cluster, history, HOSTS, [Action("save"), Action("snapshot"), late, FOR_GOOD], timeout=100)
+        assert await outcomes(job, 2) == ["committed", "held"]
+        while len(history.restores) < 2:
+            await asyncio.sleep(0.0001)
+        cluster.power_off("host0")
+        await asyncio.sleep(2)
+        cluster.processes["agent@host1"].pause()
+        change_leader(cluster)
+        new = start(cluster, history, ["host2"], [Action("restore")])  # so the leader looks before host1 has called
+        await asyncio.sleep(3)
+        cluster.processes["agent@host1"].resume()
+        assert await step_of(new, history, 60) == 2
+        await asyncio.sleep(120)
+        assert {each.version.step for each in history.restores if each.version} == {2}
+
+    monkeypatch.setattr("shardline.coordinator.launch.restores._ROUNDS_MAX", rounds)
+    play(script, Shape(domains=3, hosts=3))

@@ -200,14 +200,20 @@ class Restores:
         if number not in self._choices:
             timeout = min((each.timeout for each in self._membership.members.values()), default=math.inf)
             self._why_apart = await self._context.why_apart(step, timeout)
-            self._choices[number] = Rescue(self._launches, Caller(self._saves, step, want == "held"), clock.now())
+            # The last round takes a commit, but none from before the snapshot while the hosts may still have that.
+            wants_held = want == "held" or (lost is not None and not self._is_committed(lost))
+            self._choices[number] = Rescue(self._launches, Caller(self._saves, step, wants_held), clock.now())
         rescue, now = self._choices[number], clock.now()
         if rescue.is_over(self._membership.reaches_the_store(now), now):
             return Otherwise.COMMIT
         # If its commit failed and there were no other, the state would be overwritten with nothing to put back.
-        return (
-            rescue.offer() if want == "held" or (want == "early" and self._ledger.run.checkpoints) else Otherwise.WAIT
-        )
+        may_read = rescue.caller.wants_held or (want == "early" and self._ledger.run.checkpoints)
+        return rescue.offer() if may_read else Otherwise.WAIT
+
+    def _is_committed(self, held: Held) -> bool:
+        """Whether this snapshot is, or later work of its launch."""
+        launches = self._ledger.run.launches
+        return any(each.epoch == held.epoch and each.committed_sequence >= held.sequence for each in launches)
 
     def _own_job_to_await(self, want: Want, step: int | None) -> Saves | None:
         is_rollback = want != "held" and step is None and not self._ledger.commit_failure
