@@ -22,8 +22,6 @@ from shardline.tiers.stats import NodeStats
 
 EXTENTS_AT_ONCE = 8
 """How many reads a `Reader` has buffers for."""
-FETCHES_AT_ONCE = 2 * EXTENTS_AT_ONCE
-"""The most that a host asks of its peers at once. Each is one stream, which one core must decrypt."""
 
 Source = Callable[[int, int], Awaitable[Scattered]]
 """Is given an offset and a size of at most a section. It may be asked for the same bytes again."""
@@ -53,6 +51,9 @@ class Reader(Protocol):
 
     def counting(self, save: SaveId, stats: NodeStats) -> AbstractContextManager[None]:
         """Count this save's reads in `stats` for the length of a restore."""
+
+    def limit(self, save: SaveId, at_once: int) -> None:
+        """Until `counting` ends, let only so many reads of this save from nodes have a buffer at once."""
 
     def is_restoring(self, save: SaveId) -> bool:
         """Whether they are being counted."""

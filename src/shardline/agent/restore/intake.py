@@ -14,7 +14,7 @@ from shardline.protocol.messages import Message, Queued
 from shardline.protocol.peer_api import Served
 from shardline.rpc.connection import Connection
 from shardline.runtime import clock
-from shardline.tiers.interface import FETCHES_AT_ONCE
+from shardline.tiers.interface import EXTENTS_AT_ONCE
 
 LOOK_SECONDS = SILENT_PEER_SECONDS_MIN / 8
 _TURNS_MIN = 2
@@ -87,7 +87,7 @@ class Intake:
         self._with_turn: set[Transfer] = set()
         self._waiting: deque[tuple[Transfer, asyncio.Future[None]]] = deque()
         self._looked_at = clock.now()
-        self._ended_at: deque[float] = deque(maxlen=FETCHES_AT_ONCE)
+        self._ended_at: deque[float] = deque(maxlen=EXTENTS_AT_ONCE)
         self._arrived = 0
         self._usual_rate = self._weight = 0.0
         self._blame: defaultdict[str, float] = defaultdict(float)

@@ -40,7 +40,7 @@ from shardline.runtime import clock
 from shardline.runtime.backoff import Backoff
 from shardline.runtime.buffers import Buffers
 from shardline.runtime.tasks import TaskScope, maybe_in_thread, run_all
-from shardline.tiers.interface import EXTENTS_AT_ONCE, FETCHES_AT_ONCE, Reader
+from shardline.tiers.interface import EXTENTS_AT_ONCE, Reader
 
 _CUTS_AT_ONCE = 4
 """Hundreds of hosts ask for strips at once, and a thread for each would hold megabytes of tables."""
@@ -63,7 +63,7 @@ class PeerServer:
         self._warm_cache = warm_cache
         self._traffic = traffic
         self._cache = PartitionCache()
-        self._warm_buffers = Buffers(FETCHES_AT_ONCE, EXTENT_BYTES)
+        self._warm_buffers = Buffers(EXTENTS_AT_ONCE, EXTENT_BYTES)
         self._cutting = asyncio.Semaphore(_CUTS_AT_ONCE)
         self._loading = asyncio.Semaphore(EXTENTS_AT_ONCE)
         self._last_loaded = 0.0

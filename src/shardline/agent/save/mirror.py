@@ -25,7 +25,7 @@ from shardline.runtime.tasks import Notifier, maybe_in_thread, run_all
 
 PIECE_BYTES = 128 * MIB
 """Each piece costs two round trips, and no memory, since it goes from one arena straight into another."""
-_PIECES_AT_ONCE = 16
+_PIECES_AT_ONCE = 8
 _SILENCE_SECONDS = 2.5 * QUEUED_SECONDS
 """For the first request only. On a slow link the pieces starve each other for longer, so they get more."""
 _ROOM_SECONDS = 3.0
