@@ -103,3 +103,16 @@ This is one run of d7bcaa42, on another machine of that kind.
 - Snapshots were held after 715, 669, 693, 682 and 667 ms, which is about the time before encryption.
 - A first commit took 2,072 ms, beside plain writes that were quicker than in the trial, which makes 0.57.
 - Cold restores took 1,765, 1,870 and 1,327 ms, and plain reads 849. The median shows no gain, where the trial had 1,423. They followed commits of 7 to 11 s, so the disk may still have been slow, but we did not check that.
+
+## Eight streams again
+
+Sixteen streams were chosen on loopback, and cost the main job where the links are the limit. `python -m benchmarks.speed.dense_restore --mib 1024` restores over links of 400 Mbit/s. These are the shares of the links that it filled, in two sittings of three alternating runs on a quiet machine.
+
+| | Shares | Median |
+|---|---|--:|
+| 8150225a | 0.64, 0.85, 0.82, 0.60, 0.82, 0.86 | 0.82 |
+| 16 streams, beside that | 0.61, 0.75, 0.69, 0.61, 0.55, 0.62 | 0.62 |
+| 16 streams | 0.65, 0.65, 0.67, 0.72, 0.66, 0.70 | 0.67 |
+| 8 streams, beside that | 0.77, 0.63, 0.85, 0.61, 0.84, 0.83 | 0.80 |
+
+Another 18 restores with 16 streams had 0.59 to 0.83, and a median of 0.65. The spread is wide, but whole runs also took 15% less CPU with eight. So hosts ask and mirror over eight again, and the limit on pairs is back with its test. The table of the trial above has the rates with eight streams, and the last run's are with 16. An encrypted restore from a peer then has 0.67 of the clear rate, which misses the 0.8.

@@ -101,3 +101,13 @@ The simulator finds a retired sound step, planted as a bug, in 12 seeds. Its fir
 
 - A branch whose first commit had a NaN released its parent's step, which was its only way back. The parent now keeps that until the branch has a sound step.
 - After `overwrite=True`, "sound" went to a step of the experiment before. Each checkpoint now names the beginning that it descends from, which also travels with a copy. Marking the older steps as abandoned would have needed no field, but would have changed retention and followers too.
+
+## On a quiet machine
+
+Three alternating runs of `python -m benchmarks.speed.figures --size 500MB --repeats 9` gave these shares of a commit to a folder. The noise is about five points.
+
+| | 8150225a | 502fd5f4 |
+|---|---|---|
+| Adam's mix | 4.2, 3.9 and -1.4% | 0.6, 8.7 and 2.2% |
+| bfloat16 | 2.7, 3.4 and 3.4% | -0.7, 4.9 and 0.9% |
+| float8 | 9.3 and 8.9%, and one run cut off | 0.4, -2.8 and 3.4% |

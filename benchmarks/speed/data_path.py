@@ -34,7 +34,7 @@ from shardline import Checkpointer, Shard
 from shardline.bench.job import own_store, unwind_on_signals
 from shardline.rpc.host_channel import agent_pid, stop_agent
 from shardline.rpc.window import PACKET_BYTES_MAX
-from shardline.tiers.interface import FETCHES_AT_ONCE
+from shardline.tiers.interface import EXTENTS_AT_ONCE
 
 WORKERS = 8
 ROW = np.arange(1 << 17)
@@ -128,7 +128,7 @@ def main(
     parent: Annotated[Path | None, typer.Option("--dir", help="Where the store's temporary folder goes.")] = None,
     congestion: Annotated[str, typer.Option(help="TCP's congestion control, if not the machine's own.")] = "",
     tls: bool = True,
-    streams: Annotated[int, typer.Option(help="Of raw TCP.")] = FETCHES_AT_ONCE,
+    streams: Annotated[int, typer.Option(help="Of raw TCP.")] = EXTENTS_AT_ONCE,
 ) -> None:
     def measure(way: Way, roles: Roles, job: Callable[[], object], order: Order = lambda _: None) -> None:
         rates, costs, gb = [], [], (mib << 20) / 1e9

@@ -18,6 +18,5 @@
 | `test_a_flood_of_key_updates_does_not_hold_the_event_loop` | A read used to take one update. It now takes those of one read of the socket, which has at most 16 KiB, so the test sends 2,000 and demands that one read does not take them all. |
 | `test_a_crawling_stranger_runs_out_of_time_but_a_client_may_stay` | The stranger crawls through a record, since other junk is refused at once. |
 | The crawling peer of `ailing_agent.py` | It crawls through records of the usual size, at the same rate. |
-| The test of `Reader.limit` in `test_pairs.py` | It is deleted with that limit, which kept pairs of extents from filling all buffers. A healthy read no longer writes to a buffer, and `test_round_trip.py` still holds the agent to 256 MiB. |
 
 A second reader found these as strict, but for the two that count what a client sends. They counted reads of the socket, so a request that came in one read with the proof would have passed. They now demand one record of the proof's size.
