@@ -45,6 +45,7 @@ VARIABLES = {
     "warm": "SHARDLINE_WARM",
     "memory_dir": "SHARDLINE_MEMORY_DIR",
     "spill_dir": "SHARDLINE_SPILL_DIR",
+    "local_dir": "SHARDLINE_LOCAL_DIR",
     "metrics": "SHARDLINE_AGENT_METRICS",
     "log_format": "SHARDLINE_LOG_FORMAT",
 }
@@ -60,6 +61,7 @@ class Settings(msgspec.Struct, frozen=True):
     spill_dir: str | None = None
     metrics: str | None = None
     log_format: LogFormat = LogFormat.TEXT
+    local_dir: str | None = None
 
 
 def run_for_workers(store: str, host: str) -> None:
@@ -83,6 +85,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     rack = named_rack(rack)
     place = folder_name(store, host, token)
     folders = _folders(place, None if memory_dir == _OFF else memory_dir, spill_dir)
+    folders = folders._replace(local=_local_folder(store, token, _path(settings.local_dir)))
     if stay and memory_dir is None:
         folders = folders._replace(memory=HostFolder(_SHARED_MEMORY / place, is_optional=True))
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
@@ -134,6 +137,13 @@ def _open_archive(settings: ArchiveSettings) -> Archive:
     from shardline.admin.archive import StoreAsArchive  # most agents start sooner without it
 
     return StoreAsArchive(settings)
+
+
+def _local_folder(store: str, token: str, root: Path | None) -> HostFolder | None:
+    """Its name leaves the host out, since a new pod on the same disk may have another. A sick disk stops no agent."""
+    if root and not root.is_absolute():
+        raise InvalidInputError(f"SHARDLINE_LOCAL_DIR must be an absolute path, and is {str(root)!r}.")
+    return HostFolder(root / folder_name(store, "local", token)) if root else None
 
 
 def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None) -> Folders:
