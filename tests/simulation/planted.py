@@ -74,7 +74,7 @@ _SNAPSHOT_BUGS = {
     "snapshot-takes-a-kept-arena": Bug(
         "arena taken|fifth promise",
         "worker/save/flights.py",
-        {"all(each.slot != slot for each in self._flights)": "all(each.slot != slot for each in self.undecided())"},
+        {"all(each.slot != slot for each in self._in_arenas())": "all(each.slot != slot for each in self.undecided())"},
     ),
     "held-without-a-mirror": Bug(
         "held too soon",
@@ -126,7 +126,7 @@ _SNAPSHOT_BUGS = {
     "save-skipped-for-snapshots": Bug(
         "save skipped",
         "worker/save/flights.py",
-        {":= self.free_slots()": ":= self.free_slots()[not flight.attempt.is_snapshot :]"},
+        {"if not self.has_room():": "if not self.free_slots()[not flight.attempt.is_snapshot :]:"},
     ),
 }
 """These are hunted only among seeds that have snapshots and end with drills."""

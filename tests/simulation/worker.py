@@ -260,6 +260,8 @@ class Worker:
                 elif not isinstance(message, api.Greeting | api.Proof):
                     if isinstance(message, api.Decided):
                         self.unreleased.pop(message.outcome.attempt, None)
+                    elif isinstance(message, api.Yielded):
+                        self.unreleased.pop(message.attempt, None)
                     self.protocol.hear(message, clock.calendar_time())
                     self.on_news()
                     self._news.fire()

@@ -12,6 +12,9 @@ from shardline.rpc.host_channel import Arena
 from shardline.states import transition
 from shardline.worker.save.outcome import Save
 
+_VACATED_MAX = 2 * ARENAS
+"""An agent keeps fewer. One that has replaced another never ends those of its predecessor, since it is not told."""
+
 
 class StateOnWorker(Enum):
     COPYING = auto()
@@ -19,13 +22,16 @@ class StateOnWorker(Enum):
     """The agent has the arena, and the outcome is not known yet."""
     KEPT = auto()
     """A snapshot has its outcome, and the agent still needs its arena."""
+    VACATED = auto()
+    """A later call has taken the arena. The snapshot may yet be committed from the host's disk."""
     ENDED = auto()
 
 
 _NEXT = {
     StateOnWorker.COPYING: {StateOnWorker.STAGED, StateOnWorker.ENDED},
     StateOnWorker.STAGED: {StateOnWorker.KEPT, StateOnWorker.ENDED},
-    StateOnWorker.KEPT: {StateOnWorker.ENDED},
+    StateOnWorker.KEPT: {StateOnWorker.VACATED, StateOnWorker.ENDED},
+    StateOnWorker.VACATED: {StateOnWorker.ENDED},
     StateOnWorker.ENDED: set(),
 }
 
@@ -50,6 +56,7 @@ class Flight:
     slot: int = 0
     staged: tuple[Staged, Arena] | None = None
     is_sent: bool = False
+    is_yielded: bool = False
     status: SnapshotStatus | None = None
     stall_seconds: float = 0
     lacks_stopped_ranks: bool = False
@@ -83,6 +90,7 @@ class Flights:
         """The steps of the commits that are still in their slots, by slot and oldest first."""
         self._successor: Successor | None = None
         self._takes_no_more = False
+        self._arenas_max = ARENAS
 
     def all(self) -> list[Flight]:
         return self._flights
@@ -97,25 +105,33 @@ class Flights:
         return next((each for each in self._flights if each.attempt == attempt), None)
 
     def is_free(self, slot: int) -> bool:
-        return all(each.slot != slot for each in self._flights)
+        return all(each.slot != slot for each in self._in_arenas())
 
     def free_slots(self) -> list[int]:
-        """A rank writes to no others. It cannot know why the leader keeps a snapshot that a newer one has replaced."""
-        return list(filter(self.is_free, range(ARENAS)))
+        """Those that may be used, best first. A rank cannot know why the leader keeps a snapshot that was replaced."""
+        slots = sorted(filter(self.is_free, range(ARENAS)), key=self._reluctance)
+        return slots[: max(self._arenas_max - len(self._in_arenas()), 0)]
+
+    def has_room(self) -> bool:
+        return len(self._in_arenas()) - len(self._yielded()) < self._arenas_max
 
     def add(self, flight: Flight) -> str:
         """Give the flight an arena's slot and return "", or return why it must be skipped."""
         saving = next((each for each in self._flights if not each.attempt.is_snapshot), None)
         if saving and not flight.attempt.is_snapshot:
             return f"the save of step {saving.attempt.step} was still in flight."
-        if not (slots := self.free_slots()):
+        if not self.has_room():
             self._keeps_room_for_saves |= not flight.attempt.is_snapshot
-            steps = ", ".join(str(each.attempt.step) for each in self._flights)
-            return f"all {ARENAS} arenas were still in use, for steps {steps}."
+            steps = ", ".join(str(each.attempt.step) for each in self._in_arenas())
+            if self._arenas_max == 1:
+                return f"the one arena that fits was still in use, for step {steps}."
+            return f"all {self._arenas_max} arenas were still in use, for steps {steps}."
+        self._vacate(self._arenas_max - 1)
+        slots = self.free_slots()
         if flight.attempt.is_snapshot and self._keeps_room_for_saves and len(slots) == 1:
             for pending in self.undecided()[:1] if not saving else ():
                 return f"step {pending.attempt.step} had no outcome yet, and the last arena is kept for a save."
-        flight.slot = min(slots, key=self._reluctance)
+        flight.slot = slots[0]
         self._committed.pop(flight.slot, None)
         self._flights = [*self._flights, flight]
         return ""
@@ -125,12 +141,16 @@ class Flights:
         if state is StateOnWorker.ENDED:
             self._flights, flight.staged = [each for each in self._flights if each is not flight], None
             if self._takes_no_more:
-                self._arenas.free(flight.slot)
+                self.free_idle_arenas()
         elif self._successor:
             self._reserve(2)
 
+    def note_yielded(self, flight: Flight) -> None:
+        flight.is_yielded = True
+
     def note_commit(self, flight: Flight) -> None:
-        self._committed[flight.slot] = flight.attempt.step
+        if flight.state is not StateOnWorker.VACATED:
+            self._committed[flight.slot] = flight.attempt.step
 
     def expect_successor(self, successor: Successor | None) -> None:
         """With a second arena, the next save need not overwrite the commit that a newer job is about to restore."""
@@ -144,11 +164,28 @@ class Flights:
         self.free_idle_arenas()
 
     def free_idle_arenas(self) -> None:
-        for slot in self.free_slots():
+        for slot in filter(self.is_free, range(ARENAS)):
             self._arenas.free(slot)
 
     def reserve_all(self) -> None:
         self._reserve(ARENAS)
+
+    def _in_arenas(self) -> list[Flight]:
+        return [each for each in self._flights if each.state is not StateOnWorker.VACATED]
+
+    def _yielded(self) -> list[Flight]:
+        """None while a newer snapshot may yet fail, since the rank could then be left without any."""
+        if any(each.attempt.is_snapshot for each in self.undecided()):
+            return []
+        return [each for each in self._flights if each.is_yielded and each.state is StateOnWorker.KEPT]
+
+    def _vacate(self, most: int) -> None:
+        """Take the arenas of the oldest yielded snapshots, until no more than so many are in use."""
+        for flight in self._yielded()[: max(len(self._in_arenas()) - most, 0)]:
+            flight.state, flight.staged = transition(_NEXT, flight.state, StateOnWorker.VACATED), None
+        vacated = [each for each in self._flights if each.state is StateOnWorker.VACATED]
+        for flight in vacated[:-_VACATED_MAX]:
+            self.move(flight, StateOnWorker.ENDED)
 
     def _reserve(self, count: int) -> None:
         """The first slot is left to `prepare`, which does not hold the lock."""
