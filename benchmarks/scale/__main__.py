@@ -2,6 +2,8 @@
 
     python -m benchmarks.scale                                   # 16,384 ranks, 660,000 names, 39 TB; wants 32 cores
     python -m benchmarks.scale --writers 1024 --names 41250      # a sixteenth of it
+    python -m benchmarks.scale --bucket                          # with 50 ms of latency, and a hosted coordinator
+    python -m benchmarks.scale --only rest --only snapshots
     python -m benchmarks.scale --crash                           # the first restore reads the hosts' memory
     python -m benchmarks.scale --model fsdp --names 300          # few names
     python -m benchmarks.scale --writers 100000 --readers 100000 --model fsdp --names 30 --ranks-per-host 8
@@ -9,7 +11,8 @@
 The leader, its standby, etcd, the nodes and the agents are the product's, and the tensors have their real sizes. But no
 byte of a tensor is touched (no_bytes.py), and most hosts share a process with hundreds of others (hosts.py). So a
 phase lasts far longer than it would on real hosts, while the leader goes on answering their heartbeats. The table
-therefore gives its CPU both in all, and beyond what the same job costs it in as long a time at rest.
+therefore gives its CPU both in all, and beyond what the same job costs it in as long a time at rest. The bucket is a
+stand-in (bucket.py), which the product's client calls.
 """
 
 import contextlib
@@ -24,42 +27,50 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
-from unittest.mock import patch
 
 import typer
 
-from benchmarks.scale.hosts import PATIENCE, Crowd, Site
+from benchmarks.scale import stores
+from benchmarks.scale.hosts import Crowd, Site
 from benchmarks.scale.models import Kind, Model
-from benchmarks.scale.watching import cpu_seconds, probing
-from shardline.admin.client import Admin
+from benchmarks.scale.watching import cpu_seconds, memory_gib, probing
 from shardline.bench.figures import Figures
-from shardline.bench.job import own_store, unwind_on_signals
+from shardline.bench.job import unwind_on_signals
 from shardline.bench.meters import peak_memory_bytes
-from shardline.local import LocalStore, layout
 from shardline.protocol.coordinator_api import LaunchId
-from shardline.rpc.config import parse_address
 
 _HOSTS_PER_PROCESS_MAX = 384
 _TRIES_MAX = 100
-_SHARDLINE = sys.executable, "-c", "from benchmarks.scale.no_bytes import run_shardline; run_shardline()"
+_LAST_WORDS_SECONDS = 0.5
+"""What the hosts say after a phase belongs to it."""
+
+
+class Phase(StrEnum):
+    JOIN = "join"
+    REST = "rest"
+    COMMITS = "commits"
+    SNAPSHOTS = "snapshots"
+    FAULTS = "faults"
+    RESTORES = "restores"
 
 
 class Measurement:
-    def __init__(self, store: LocalStore, crowd: Crowd, rest_seconds: float) -> None:
+    def __init__(self, store: stores.Servers | stores.Bucket, crowd: Crowd, rest_seconds: float) -> None:
         self.phases: defaultdict[str, list[Figures]] = defaultdict(list)
+        self.leaders_killed = 0
         self._store, self._crowd, self._rest_seconds = store, crowd, rest_seconds
         self._step = 0
         self._launches = itertools.count()
-        self._find_leader()
 
-    def write(self, writers: int, snapshots: int, commits: int) -> None:
-        self._join("join", writers)
-        self._save("first commit", "committed")
-        for _ in range(commits):
-            self._save("later commit", "committed")
-        for number in range(snapshots + 1):
+    def commit(self, later: int) -> None:
+        for number in range(later + 1):
+            self._save("later commit" if number else "first commit", "committed")
+
+    def snapshot(self, later: int) -> None:
+        for number in range(later + 1):
             self._save("snapshot" if number else "first snapshot", "held")
 
     def lose_an_agent(self) -> None:
@@ -69,32 +80,35 @@ class Measurement:
     def lose_the_leader(self) -> None:
         """It dies about half way through a snapshot."""
         delay = self.phases["snapshot"][-1]["wait"] / 2
-        (killing := threading.Timer(delay, self._store.kill, [self._leader.name])).start()
+        (killing := threading.Timer(delay, self._kill_leader)).start()
         died_at, self._step = time.monotonic() + delay, self._step + 1
         self._crowd.order("save", self._step, True)
         killing.join()
         self._until_held("leader dies", died_at)
-        self._store.start(self._leader.name)
-        self._find_leader()
+        self._store.recover(restarts=True)
 
     def restart(self, readers: int, crashes: bool) -> None:
         if crashes:
-            self._store.kill(self._leader.name)
+            self._kill_leader()
             self._crowd.order("lose_rack", 1)
         self._crowd.order("leave", crashes)
-        self._find_leader()
-        self._join(f"join of {readers:,}", readers, rests=not crashes)
+        self._store.recover(restarts=False)
+        self.join(f"join of {readers:,}", readers, rests=not crashes)
         with self._phase(f"restore on {readers:,}"):
             assert set(self._crowd.order("restore", "held" if crashes else "early")) == {self._step}
 
-    def _join(self, name: str, ranks: int, rests: bool = True) -> None:
-        self._crowd.prepare(LaunchId("run", f"launch-{next(self._launches)}"), ranks)
+    def join(self, name: str, ranks: int, rests: bool = True) -> None:
+        self._crowd.prepare(LaunchId(stores.RUN, f"launch-{next(self._launches)}"), ranks)
         self._rate_at_rest = self._host_rate_at_rest = 0.0
         with self._phase(name):
             self._crowd.order("join")
-        if not rests:
-            return
-        with self._phase(f"rest after the {name}") as rest:
+        if rests and self._rest_seconds:
+            self.rest(f"rest after the {name}")
+
+    def rest(self, name: str) -> None:
+        """Nobody else calls the leader meanwhile. Ten new connections a second would cost it more than the job does."""
+        self._rate_at_rest = self._host_rate_at_rest = 0.0
+        with self._phase(name, is_probed=False) as rest:
             time.sleep(self._rest_seconds)
         self._rate_at_rest, self._host_rate_at_rest = (rest[each] / rest["seconds"] for each in ("cpu", "host"))
 
@@ -106,6 +120,10 @@ class Measurement:
             figures["not_held"] = int("staged" in outcomes)
         assert {*outcomes} <= {expected, "staged"}, {*outcomes}
 
+    def _kill_leader(self) -> None:
+        self.leaders_killed += 1
+        self._store.kill_leader(self._crowd)
+
     def _until_held(self, name: str, since: float) -> None:
         for _ in range(_TRIES_MAX):
             self._step += 1
@@ -114,27 +132,27 @@ class Measurement:
         raise AssertionError(f"No snapshot is held after the {name}.")
 
     @contextlib.contextmanager
-    def _phase(self, name: str) -> Iterator[Figures]:
-        figures, pids = Figures(), [self._leader.pid, *self._crowd.lone_pids]
+    def _phase(self, name: str, is_probed: bool = True) -> Iterator[Figures]:
+        async def memory() -> float:
+            return max(map(memory_gib, self._store.pids or pids))
+
+        figures, pids = Figures(), [*self._store.pids, *self._crowd.lone_pids]
         began, before = time.monotonic(), list(map(cpu_seconds, pids))
-        with probing(self._address, self._leader.pid, figures):
+        with probing({"memory": memory} | (self._store.asks() if is_probed else {}), figures):
             yield figures
-            time.sleep(self._rest_seconds / 20)  # the hosts' last words belong to it
-        cpu, *agents = (cpu_seconds(pid) - earlier for pid, earlier in zip(pids, before, strict=True))
-        figures.update(seconds=(seconds := time.monotonic() - began), cpu=cpu)
+            time.sleep(_LAST_WORDS_SECONDS)
+        used = {pid: cpu_seconds(pid) - earlier for pid, earlier in zip(pids, before, strict=True)}
+        seconds, cpu = time.monotonic() - began, used.pop(self._store.leader(self._crowd))
+        agents = [used.get(pid, 0) for pid in self._crowd.lone_pids]
+        figures.update(seconds=seconds, cpu=cpu, cores=cpu / seconds)
         figures.update(net_cpu=cpu - seconds * self._rate_at_rest, agent=max(agents))
         figures.update(host=(host := statistics.median(agents)), net_host=host - seconds * self._host_rate_at_rest)
         self._note(name, figures | {"busiest_host": agents.index(max(agents))})
 
     def _note(self, name: str, figures: Figures) -> None:
         self.phases[name].append(figures)
-        rounded = {name: round(value, 2) for name, value in figures.items()}
+        rounded = {name: round(value, 3) for name, value in figures.items()}
         print(time.strftime("%T"), name, json.dumps(rounded), file=sys.stderr, flush=True)
-
-    def _find_leader(self) -> None:
-        self._address = Admin(self._store.store, timeout=PATIENCE).status().leader
-        self._leader = next(each for each in self._store.processes if each.port == parse_address(self._address)[1])
-        print(f"The leader is process {self._leader.pid}", file=sys.stderr, flush=True)
 
 
 def rows_of(phases: dict[str, list[Figures]], readers: list[int]) -> Iterator[tuple[str, list[float], float | None]]:
@@ -143,21 +161,25 @@ def rows_of(phases: dict[str, list[Figures]], readers: list[int]) -> Iterator[tu
     def of(figure: str, *names: str) -> list[float]:
         return [each[figure] for name in names or phases for each in phases.get(name, []) if figure in each]
 
-    for name, limit in ("snapshot", 0.25), ("later commit", 1), ("first commit", 10):
+    yield "Leader's CPU at rest (cores)", of("cores", "rest after the join", "rest after the snapshots"), 0.02
+    yield "The first join (s)", of("seconds", "join"), 30
+    yield "... the leader's CPU", of("cpu", "join"), None
+    for name, limit in ("snapshot", 0.15), ("later commit", 0.5), ("first commit", 6):
         yield f"Leader's CPU for a {name} (s)", of("cpu", name), limit
         yield "... beyond its CPU at rest", of("net_cpu", name), limit
         yield "... the busiest agent's", of("agent", name), None
-    yield "From the last copy until held (s)", of("wait", "snapshot"), 1
+    yield "From the last copy until held (s)", of("wait", "snapshot"), 0.4
     yield "Snapshots that were not held", [sum(of("not_held"))], 0
     for count in readers:
         both = f"join of {count:,}", f"restore on {count:,}"
-        yield f"Leader's CPU to join {count:,} and plan their restore (s)", [sum(of("cpu", *both))], 3
-        yield "... beyond its CPU at rest", [sum(of("net_cpu", *both))], 3
+        yield f"Leader's CPU to join {count:,} and plan their restore (s)", [sum(of("cpu", *both))], 6
+        yield "... beyond its CPU at rest", [sum(of("net_cpu", *both))], 6
         yield "... the busiest agent's", of("agent", both[1]), None
         yield "One host's CPU to read the manifest and plan (s)", of("host", both[1]), 1
         yield "... beyond its CPU at rest", of("net_host", both[1]), 1
     yield "Slowest heartbeat in a phase (s)", of("heartbeat"), 0.3
-    yield "Slowest answer to another job (s)", of("other_job"), 0.5
+    yield "Slowest answer to another job (s)", of("other_job"), 0.3
+    yield "Leader's cores in its busiest phase", [max(of("cores"))], None
     yield "Leader's peak memory (GiB)", [max(of("memory"))], 4
     for who in "agent", "leader":
         yield f"The {who} dies, until a snapshot is held (s)", of("seconds", f"{who} dies"), 15
@@ -173,6 +195,9 @@ def main(
     ranks_per_host: int = 4,
     hosts_per_rack: int = 16,
     nodes: int = 10,
+    bucket: Annotated[bool, typer.Option(help="No servers: one agent hosts the coordinator.")] = False,
+    latency: Annotated[float, typer.Option(help="The bucket's, in seconds.")] = 0.05,
+    only: Annotated[list[Phase] | None, typer.Option(help="Run these phases, and what they need.")] = None,
     snapshots: Annotated[int, typer.Option(min=1)] = 3,
     commits: Annotated[int, typer.Option(help="After the first.")] = 2,
     faults: Annotated[bool, typer.Option(help="Lose the busiest agent, and then the leader.")] = True,
@@ -182,33 +207,40 @@ def main(
     logs: Annotated[Path | None, typer.Option(help="Keep the logs in this folder.")] = None,
 ) -> None:
     unwind_on_signals()
-    readers = [each for each in readers or [writers * 3 // 4, writers * 3 // 2] if each]
+    phases = set(only or Phase) - (set() if faults else {Phase.FAULTS})
+    readers = [each for each in readers or [writers * 3 // 4, writers * 3 // 2] if each and Phase.RESTORES in phases]
     hosts = math.ceil(max([writers, *readers]) / ranks_per_host)
     with contextlib.ExitStack() as stack:
-        stack.enter_context(patch.object(layout, "SHARDLINE", _SHARDLINE))
-        store = stack.enter_context(own_store(nodes=nodes, etcd=3))
+        store: stores.Servers | stores.Bucket
+        store = stack.enter_context(stores.bucket(latency)) if bucket else stack.enter_context(stores.servers(nodes))
         if logs:
-            stack.callback(shutil.copytree, store.dir / "logs", logs, dirs_exist_ok=True)
-        folders = [each.dir for each in store.processes if each.role == "node"]
+            stack.callback(shutil.copytree, store.logs, logs, dirs_exist_ok=True)
         state = Model(model, names, writers)
-        site = Site(store.store, folders, store.dir / "logs", state, ranks_per_host, hosts_per_rack)
+        site = Site(store.address, store.port, store.nodes, store.logs, state, ranks_per_host, hosts_per_rack)
         crowd = Crowd(site, hosts, max(processes, math.ceil(hosts / _HOSTS_PER_PROCESS_MAX)))
         stack.callback(crowd.close)
-        (measurement := Measurement(store, crowd, rest_seconds)).write(writers, snapshots, commits)
-        if faults:
+        (measurement := Measurement(store, crowd, rest_seconds * (Phase.REST in phases))).join("join", writers)
+        if Phase.COMMITS in phases or (readers and not crash):
+            measurement.commit(commits * (Phase.COMMITS in phases))
+        if phases & {Phase.SNAPSHOTS, Phase.FAULTS} or (readers and crash):
+            measurement.snapshot(snapshots)
+            if Phase.REST in phases:
+                measurement.rest("rest after the snapshots")
+        if Phase.FAULTS in phases:
             measurement.lose_an_agent()
             measurement.lose_the_leader()
         for number, count in enumerate(readers):
             measurement.restart(count, crash and not number)
-        said = "".join(path.read_text() for path in site.logs.glob("coordinator-*.log"))
-        deposed = said.count("Leading,") - 1 - faults - crash
+        deposed = store.count_terms() - 1 - measurement.leaders_killed
         rows = [*rows_of(measurement.phases, readers), ("Leaders deposed", [deposed], 0)]
         rows.append(("Memory of all hosts (GiB)", [sum(map(peak_memory_bytes, crowd.pids)) / 2**30], None))
-    print(f"{writers:,} writers, {model}, on {len(os.sched_getaffinity(0))} cores")
+    print(
+        f"{writers:,} writers, {model}, {'a bucket' if bucket else 'servers'}, on {len(os.sched_getaffinity(0))} cores"
+    )
     print("| | Median | Worst | Limit |\n|---|--:|--:|--:|")
     for label, values, limit in (row for row in rows if row[1]):
         verdict = "" if limit is None else f"{limit}{' MISSED' * (max(values) > limit)}"
-        print(f"| {label} | {statistics.median(values):.2f} | {max(values):.2f} | {verdict} |")
+        print(f"| {label} | {statistics.median(values):.3f} | {max(values):.3f} | {verdict} |")
 
 
 if __name__ == "__main__":

@@ -9,10 +9,11 @@ import math
 import multiprocessing
 import os
 import resource
+import signal
 import time
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from ipaddress import IPv4Address
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -25,12 +26,17 @@ from shardline.agent.restore import host_restore
 from shardline.agent.restore.sources import BlockFetcher
 from shardline.agent.server import Agent
 from shardline.agent.worker_channel import WorkerChannel
+from shardline.coordinator.run.coordinator import RunCoordinator
+from shardline.daemon.serving import run_server
 from shardline.format.records import SaveOutcome, Want
+from shardline.hosting.offices import Offices
+from shardline.objects.address import has_servers
+from shardline.objects.opening import open_objects
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, RestoreId
 from shardline.protocol.messages import Failure, Message
 from shardline.rpc.auth.tokens import job_token
-from shardline.rpc.config import parse_address, parse_store, token_from_environment
+from shardline.rpc.config import token_from_environment
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.rpc.server import listen
 from shardline.runtime import clock
@@ -39,12 +45,17 @@ from shardline.worker.link.protocol import WorkerProtocol
 from shardline.worker.save.outcome import Save
 
 PATIENCE = 3600.0
+_DIE = signal.SIGUSR1
 _STATE_BYTES_MAX, _ARENA_BYTES_MIN = 1 << 46, 1 << 32
+_objects = cache(open_objects)
+"""The hosts of a process share their connections to a bucket."""
 
 
 @dataclass(frozen=True)
 class Site:
     store: str
+    port: int
+    """Each host listens at it, on an address of its own. With a port for each, none would be left for connections."""
     nodes: list[Path]
     logs: Path
     model: Model
@@ -159,6 +170,7 @@ class Host:
         self._name = f"host-{number}"
         self._ranks: list[_Rank] = []
         self._tasks, self._is_doomed = TaskScope(), False
+        self._offices: Offices | None = None
 
     async def prepare(self, launch: LaunchId, world_size: int) -> None:
         site, first = self._site, self.number * self._site.ranks_per_host
@@ -208,18 +220,22 @@ class Host:
         self._is_doomed = False
         for rank in self._ranks:
             rank.channel.close()
-        await asyncio.gather(self._agent._background.close(), self._tasks.close())
-        self._agent._context.client.close()
+        agent: Any = self._agent
+        hosted = [self._offices.background, agent._leaders._background] if self._offices else []
+        await asyncio.gather(*(each.close() for each in (agent._background, self._tasks, *hosted)))
+        for context in agent._leaders.contexts():
+            context.client.close()
         self._listener.close()
         self._connect()
 
     def _connect(self) -> None:
         if self._tasks.is_idle:
-            # Each has its own address. With a port for each, a machine would have none left for their connections.
-            _, port = parse_address(parse_store(self._site.store)[0])
-            self._listener = listen(f"{IPv4Address('127.1.0.0') + self.number}:{port}")
+            store, address = self._site.store, IPv4Address("127.1.0.0") + self.number
+            self._listener = listen(f"{address}:{self._site.port}")
+            if not has_servers(store):
+                self._offices = Offices(_objects(store), self._name, lambda _: listen(f"{address}:0"), RunCoordinator)
             token = job_token(token_from_environment())
-            self._agent = Agent(self._site.store, token, self._listener, True, self._name)
+            self._agent = Agent(store, token, self._listener, True, self._name, offices=self._offices)
             self._agent.rack = f"rack-{self.number // self._site.hosts_per_rack}"
             self._tasks.spawn(self._agent.run(None, PATIENCE, stays=True))
         for rank in self._ranks:
@@ -259,11 +275,14 @@ def _play(pipe: Connection, site: Site, numbers: range) -> None:
         size = max(_STATE_BYTES_MAX // max(site.model.writers, 256), _ARENA_BYTES_MIN)
         arena, turn = Arena.create("arena", size), asyncio.Lock()
         hosts = [Host(site, number, arena, turn) for number in numbers]
+        background = TaskScope()
+        asyncio.get_running_loop().add_signal_handler(_DIE, lambda: background.spawn(hosts[0]._replace_agent()))
         while True:
             count, name, *arguments = await asyncio.to_thread(pipe.recv)
             pipe.send(await asyncio.gather(*(getattr(each, name)(*arguments) for each in hosts if each.number < count)))
 
-    logging.basicConfig(filename=site.logs / "agents.log", level=logging.WARNING, format="%(asctime)s %(message)s")
+    level = logging.WARNING if len(numbers) > 1 else logging.INFO
+    logging.basicConfig(filename=site.logs / "agents.log", level=level, format="%(asctime)s %(message)s")
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     gc.set_threshold(1_000_000)  # as in an agent
     no_bytes.change_agents(site.nodes)
@@ -271,7 +290,10 @@ def _play(pipe: Connection, site: Site, numbers: range) -> None:
         os.nice(10)  # the servers would have machines of their own
         _share_a_process()
     try:
-        asyncio.new_event_loop().run_until_complete(main())
+        if len(numbers) > 1:
+            asyncio.new_event_loop().run_until_complete(main())
+        else:
+            run_server(main, None, list)
     except BaseException as error:
         logging.exception("The hosts %s have failed", numbers)
         pipe.send(error)
@@ -280,7 +302,10 @@ def _play(pipe: Connection, site: Site, numbers: range) -> None:
 
 
 class Crowd:
-    """Each host of the first rack has a process to itself, so that what its agent costs can be measured."""
+    """Each host of the first rack has a process to itself, so that what its agent costs can be measured.
+
+    In a bucket, one of them hosts the coordinator.
+    """
 
     def __init__(self, site: Site, hosts: int, processes: int) -> None:
         alone = min(site.hosts_per_rack, hosts)
@@ -316,6 +341,10 @@ class Crowd:
                 results += answer
                 waiting.remove(pipe)
         return results
+
+    def interrupt(self, host: int) -> None:
+        """Have a lone host's agent die now, also in the middle of an order."""
+        os.kill(self.lone_pids[host], _DIE)
 
     def close(self) -> None:
         for process in self._processes:

@@ -1,7 +1,7 @@
 """All that this benchmark changes in the product: whatever would touch a tensor's bytes does nothing.
 
 Arenas have their real sizes, but no page of them is used. A mirror is its first request. An upload leaves one empty
-file on each node, which the node lists as that part's fragments. A restore ends when its fetches are planned.
+file on each node or in the bucket, which lists that part's fragments for it. A restore ends with its plan.
 """
 
 import math
@@ -17,10 +17,12 @@ import numpy as np
 from shardline.cli import main
 from shardline.format.segments import K_MAX, M_MAX, Segment
 from shardline.node.filesystem import FileSystem
+from shardline.objects import layout
 from shardline.plan.boxes import Ints
 from shardline.plan.save import segment_starts
 from shardline.tiers.interface import Written
 from shardline.tiers.nodes.writer import SegmentWriter
+from shardline.tiers.objects.writer import ObjectWriter
 
 _PART = "part"
 _NO_CHECKSUMS = np.zeros(0, np.uint64)
@@ -35,13 +37,23 @@ def change_agents(nodes: list[Path]) -> None:
                 folder := nodes[(first + index) % len(nodes)] / f"saves/{save.run}/{save.serial}", exist_ok=True
             )
             (folder / f"{_PART} {seal} {size} {k} {index}").touch()
-        return [Written(each, np.zeros((0, 2), np.int64), _NO_CHECKSUMS) for each in _segments_of(seal, size, k)]
+        return _written(_segments_of(seal, size, k))
+
+    real_put_all = ObjectWriter.write_all
+
+    async def put_all(writer: ObjectWriter, segments: Iterable[Ints], first: int, at_once: int) -> list[Written]:
+        if (seal := writer._seal) is None:  # a hosted coordinator's manifest
+            return await real_put_all(writer, segments, first, at_once)
+        folder, size = layout.save(writer._save.run, writer._save.serial), sum(int(each[0, 1]) for each in segments)
+        await writer._objects.create(f"{folder}/{_PART} {seal} {size}", b"")
+        return _written(_segments_of(seal, size, 1, 0))
 
     async def no_checksums(*_: object) -> Any:
         return _NO_CHECKSUMS
 
     for name, instead in {
         "tiers.nodes.writer.SegmentWriter.write_all": write_all,
+        "tiers.objects.writer.ObjectWriter.write_all": put_all,
         "agent.save.sealed.SealedPart.take_checksums": no_checksums,
         "agent.save.host_layout.HostLayout.batches": lambda *_: [],
         "agent.save.mirror._pieces": lambda _: range(0),
@@ -79,9 +91,21 @@ def run_shardline() -> None:
     main()
 
 
-def _segments_of(seal: int, size: int, k: int) -> list[Segment]:
+def objects_for(name: str) -> dict[str, int]:
+    """The sizes of those for which a bucket's object stands, if it is a part."""
+    if not name.startswith(f"{_PART} "):
+        return {}
+    seal, size = map(int, name.split()[1:])
+    return {f"{each.id:016x}": each.fragment_size for each in _segments_of(seal, size, 1, 0)}
+
+
+def _written(segments: list[Segment]) -> list[Written]:
+    return [Written(each, np.zeros((0, 2), np.int64), _NO_CHECKSUMS) for each in segments]
+
+
+def _segments_of(seal: int, size: int, k: int, m: int = M_MAX) -> list[Segment]:
     starts = segment_starts(size)
-    return [Segment(seal ^ start, min(starts.step, size - start), k, M_MAX, seal, start) for start in starts]
+    return [Segment(seal ^ start, min(starts.step, size - start), k, m, seal, start) for start in starts]
 
 
 async def _nothing(*_: object) -> None:

@@ -5,27 +5,30 @@ import contextlib
 import os
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator, Mapping
 from pathlib import Path
 
 from shardline.bench.figures import Figures
 from shardline.bench.meters import peak_memory_bytes
 from shardline.errors import UnavailableError
-from shardline.protocol.election_api import IsLeading
-from shardline.protocol.messages import Done
-from shardline.rpc.client import Client
-from shardline.rpc.config import token_from_environment
 
 _PAUSE_SECONDS = 0.1
 
 
 def cpu_seconds(pid: int) -> float:
     """With that of the processes that it has started, whether or not they have ended."""
-    ticks = 0
+    seconds = 0.0
     for each in _family(pid):
         with contextlib.suppress(OSError):
-            ticks += sum(map(int, Path(f"/proc/{each}/stat").read_text().rpartition(")")[2].split()[11:15]))
-    return ticks / os.sysconf("SC_CLK_TCK")
+            seconds += time.clock_gettime(~each << 3 | 2)  # that process's CPU clock, which is finer than its ticks
+            ended = Path(f"/proc/{each}/stat").read_text().rpartition(")")[2].split()[13:15]
+            seconds += sum(map(int, ended)) / os.sysconf("SC_CLK_TCK")
+    return seconds
+
+
+def memory_gib(pid: int) -> float:
+    """At its peak, with that of the processes that it is running now."""
+    return sum(map(peak_memory_bytes, _family(pid))) / 2**30
 
 
 def _family(pid: int) -> list[int]:
@@ -37,31 +40,28 @@ def _family(pid: int) -> list[int]:
 
 
 @contextlib.contextmanager
-def probing(address: str, pid: int, figures: Figures) -> Iterator[None]:
-    """Call the leader as its standby does, and as another job does on a new connection. Note the slowest answers."""
+def probing(asks: Mapping[str, Callable[[], Awaitable[float]]], figures: Figures) -> Iterator[None]:
+    """Keep asking each, and note its highest answer."""
     stop = threading.Event()
 
-    def note(name: str, value: float) -> None:
-        figures[name] = max(figures.get(name, 0), value)
+    async def keep_asking(name: str) -> None:
+        while name not in figures or not stop.is_set():
+            figures[name] = max(figures.get(name, 0), await asks[name]())
+            await asyncio.sleep(_PAUSE_SECONDS)
 
-    async def ask(name: str, reconnects: bool) -> None:
-        with contextlib.closing(Client(token_from_environment())) as client:
-            while name not in figures or not stop.is_set():
-                started = time.monotonic()
-                with contextlib.suppress(UnavailableError):  # it is deposed, which its log shows
-                    await client.call(address, IsLeading(), Done, silence_seconds=60)
-                note(name, time.monotonic() - started)
-                if reconnects:
-                    client.close()
-                    note("memory", sum(map(peak_memory_bytes, _family(pid))) / 2**30)
-                await asyncio.sleep(_PAUSE_SECONDS)
+    async def ask_all() -> None:
+        await asyncio.gather(*map(keep_asking, asks))
 
-    async def ask_both() -> None:
-        await asyncio.gather(ask("heartbeat", False), ask("other_job", True))
-
-    (thread := threading.Thread(target=asyncio.run, args=[ask_both()])).start()
+    (thread := threading.Thread(target=asyncio.run, args=[ask_all()])).start()
     try:
         yield
     finally:
         stop.set()
         thread.join()
+
+
+async def seconds_for(call: Awaitable[object]) -> float:
+    started = time.monotonic()
+    with contextlib.suppress(UnavailableError):  # it is deposed, which is counted apart
+        await call
+    return time.monotonic() - started
