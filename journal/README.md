@@ -27,6 +27,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Bytes in a folder or a bucket](bytes-in-a-folder-or-a-bucket.md)
 - [A run's catalog as numbered records](numbered-records.md)
 - [Mounts that cache: NFS with `nocto`, and FUSE](mounts-that-cache.md)
+- [Two mounts go on from one record](forks-on-mounts-that-cache.md)
 - [What real clusters and clouds do](real-clusters-and-clouds.md)
 - [Hosting the coordinator in the job's agents](hosting-the-coordinator.md)
 - [A run's leader outlasts its storage](outlasting-the-storage.md)

@@ -41,4 +41,4 @@ The other three were read, and not run.
 ## What followed
 
 A stage is now refused if an argument of its scheduler's constructor is not the stored one. That needs no word from other ranks, and `may_differ` takes the stored value. It also refuses a pipeline whose settings were all changed on purpose, which has that remedy. To keep the fresh value would have been silently wrong for that one.
-All four stay on the list of bugs, in what is left of them. Records with a name for each mount were not built, since every rule would then have to merge two histories.
+All four stay on the list of bugs, in what is left of them. [Records with names of a mount's own](forks-on-mounts-that-cache.md) were built later.

@@ -127,7 +127,7 @@ def test_nothing_is_refused_beside_a_job_on(cache):
     async def script(log):
         await change(log("a"), "job")
         await change(log(cache), "reader")
-        assert (await log(cache).newest()).number == 2
+        assert len((await log(cache).newest()).run.launches) == 2
 
     on_two_mounts(script)
 
@@ -148,7 +148,7 @@ def test_a_record_that_is_listed_but_does_not_open_yet_is_not_taken_for_lost():
         for _ in range(2):
             await change(log("a"))
         get = (objects := (reader := log("b")).objects).get
-        objects.get = lambda name: get("absent" if name.endswith("-00000001") else name)
+        objects.get = lambda name: get("absent" if "-00000002" in name else name)
         with pytest.raises(UnavailableError):
             await reader.newest()
 

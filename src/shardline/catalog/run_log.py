@@ -1,7 +1,7 @@
 """The catalog of one run in a folder or a bucket: numbered records, each created only if its number is free.
 
     RUN/records/origin          a random number, written once
-    RUN/records/ORIGIN-NUMBER   the last few records
+    RUN/records/ORIGIN-NUMBER   the last few records; on a mount that may create a name twice, with -LINE (forks.py)
 
 A record is deleted only when higher ones have been seen, so the highest that a listing shows is always the newest.
 A late write may take a number that has been deleted, but such a stray is never the highest. Its writer learns that
@@ -13,12 +13,15 @@ A record counts only if the one stored before it is the one that it was made fro
 
 import asyncio
 import contextlib
+import logging
 import re
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
 
+from shardline.catalog import forks
 from shardline.errors import DataLossError, ShardlineError, StorageError, UnavailableError
 from shardline.format import RECORD_FORMAT
 from shardline.format.records import Run, check_run_name
@@ -33,8 +36,10 @@ from shardline.runtime.tasks import cancel_all, run_all
 T = TypeVar("T")
 U = TypeVar("U")
 
+log = logging.getLogger(__name__)
+
 _ORIGIN = "origin"
-_RECORD = re.compile(r"(\d+)-(\d+)", re.ASCII)
+_RECORD = re.compile(r"(\d+)-(\d+)(?:-([0-9a-f]{16}))?", re.ASCII)
 _ORIGINS, _SERIALS_OF_AN_ORIGIN = 9_000_000, 10**9
 """Their product is below 2 ** 53, so that a serial survives JSON."""
 _ANCESTORS_NAMED = 64
@@ -43,10 +48,23 @@ _NEWEST_SPARED = 3
 _RECORDS_KEPT = 6
 """On a full disk, the older of them make room for the next."""
 _LOOKS_MAX = 16
+_FORKED = (
+    "Run %r has gone on without the steps %s, which another host had committed before this mount of %s showed them. "
+    "They are listed now, and stay until you `shardline rm` them, or a job saves them again."
+)
 
 
 class Attempt(Protocol):
     def __call__(self, step: Callable[[], Awaitable[T]]) -> Awaitable[T]: ...
+
+
+class _Listed(NamedTuple):
+    origin: int = 0
+    line: str = ""
+    numbers: tuple[int, ...] = ()
+    """Those of the run's line, rising."""
+    others: tuple[tuple[Entry, list[int]], ...] = ()
+    """The last record and the numbers of each other line."""
 
 
 class RunLog:
@@ -62,8 +80,10 @@ class RunLog:
         self._known = Entry(Run(run))
         self._offered: tuple[int, ...] = ()
         """The ids in the last record that this writer has tried to create."""
-        self._listed: list[int] = []
-        """The numbers that the last listing has shown of the origin of `_known`, rising."""
+        self._listed = _Listed()
+        """What has shown `_known` to be the newest."""
+        self._taken: dict[str, int] = {}
+        """As in the last record that this writer has made."""
 
     async def newest(self) -> Entry:
         """Return a record that was the newest at some moment of the call. Callers must not change it."""
@@ -81,8 +101,11 @@ class RunLog:
             why = self.mount.why_only_one_host(self.objects.address)
             raise StorageError(f"Run {self.run!r} is open on another host. {why}", is_of_the_mount=True)
         self._offered = ids = (*after.ids, clock.new_id())[-_ANCESTORS_NAMED:]
+        if moves := self.mount.cache != after.cache:  # the draft may have issued a serial, so it has to wait
+            draft = forks.begin_line(after, self.mount.cache)
         stamped = msgspec.structs.replace(draft, cache=self.mount.cache, format=RECORD_FORMAT)
-        entry, newest = msgspec.structs.replace(stamped, number=after.number + 1, ids=ids), after
+        entry = msgspec.structs.replace(stamped, number=after.number + 1, ids=ids, unknown=forks.still_unknown(draft))
+        newest = after
         for _ in range(_LOOKS_MAX):  # an orphan may have had the number for a moment
             newest = await self._offer(after, entry)
             self.require_sequel(after, newest)
@@ -90,7 +113,8 @@ class RunLog:
                 break
         if (found := _id_at(newest, entry.number)) is None:
             raise UnavailableError(f"Run {self.run!r} has changed too often to tell whether this change was made.")
-        return found == ids[-1], newest
+        self._taken = entry.taken if found == ids[-1] else self._taken
+        return found == ids[-1] and not moves, newest
 
     def require_sequel(self, seen: Entry, newest: Entry) -> None:
         has_forked = _id_at(newest, seen.number) not in (None, _id_at(seen, seen.number))
@@ -115,7 +139,7 @@ class RunLog:
             )
 
     async def compact(self) -> None:
-        if len(self._listed) >= 2 * _RECORDS_KEPT:
+        if len(self._listed.numbers) >= 2 * _RECORDS_KEPT:
             await self._delete_all_but(_RECORDS_KEPT)
 
     def _may_move(self, after: Entry, draft: Entry) -> bool:
@@ -135,25 +159,29 @@ class RunLog:
 
     async def _delete_all_but(self, count: int) -> None:
         """An earlier listing will not do, since its oldest records may be a backup's newest."""
-        newest = await self._newest(self._known)
-        doomed, self._listed = self._listed[:-count], self._listed[-count:]
-        await self._delete(newest.origin, doomed)
+        await self._newest(self._known)
+        listed, self._listed = self._listed, self._listed._replace(numbers=self._listed.numbers[-count:])
+        doomed = [_last_part(listed, number) for number in listed.numbers[:-count]]
+        for last, numbers in listed.others if len(listed.numbers) > count else ():
+            limit = max(self._taken.get(last.line, 0), last.began)
+            doomed += [_last_part(last, number) for number in numbers if number <= limit]
+        await self.objects.delete_listed(self._folder, doomed)
 
-    async def _delete(self, origin: int, numbers: list[int]) -> None:
-        await self.objects.delete_listed(self._folder, [_last_part(origin, number) for number in numbers])
+    async def _delete(self, entry: Entry) -> None:
+        await self.objects.delete_listed(self._folder, [_last_part(entry, entry.number)])
 
     async def _offer(self, after: Entry, entry: Entry) -> Entry:
         is_created = await self.attempt(lambda: self._create(entry))
         newest = await self.attempt(lambda: self._newest(entry if is_created else after))
         if newest.origin != entry.origin and is_created:
             with contextlib.suppress(ShardlineError):
-                await self._delete(entry.origin, [entry.number])
+                await self._delete(entry)
         return newest
 
     async def _create(self, entry: Entry) -> bool:
         if not await self._has_ancestor(entry, entry.number - 1):
             return False
-        name, data = self._name(entry.origin, entry.number), pack_entry(entry)
+        name, data = self._name(entry, entry.number), pack_entry(entry)
         try:
             return await self.objects.create(name, data)
         except StorageError:  # Only a record can let the bytes go that fill the quota.
@@ -173,37 +201,48 @@ class RunLog:
         listed, are_stored = await _both(
             self._list, lambda: run_all((self._has_ancestor(at_hand, each) for each in checked), len(checked))
         )
-        origin, numbers = listed
-        if all(are_stored) and (origin, numbers[-1:]) == (at_hand.origin, [at_hand.number]):
-            self._known, self._listed = at_hand, numbers
-            return at_hand
+        if all(are_stored) and _is_of(listed, at_hand) and listed.numbers[-1:] == (at_hand.number,):
+            return self._accept(at_hand, listed)
         flaw = ""
         for _ in range(_LOOKS_MAX):
-            entry, flaw = await (self._read_last(origin, numbers) if numbers else self._blank(origin))
-            if numbers or flaw:
+            entry, flaw = await (self._read_last(listed) if listed.numbers else self._blank(listed.origin))
+            if listed.numbers or flaw:
                 # During a pause since the listing, that record may have been deleted, and a stray have taken its name.
-                origin, numbers = await self._list()
-                if numbers and not (entry and entry.origin == origin and entry.number in _spared(numbers)):
+                listed = await self._list()
+                if listed.numbers and not (entry and _is_of(listed, entry) and entry.number in _spared(listed.numbers)):
                     entry, flaw = None, ""
-            if entry and not flaw and bool(numbers) == bool(entry.number):
-                self._known, self._listed = entry, numbers
-                return entry
-            if entry and flaw and numbers[-1:] == [entry.number] and entry.ids == self._offered:
-                await self._delete(origin, [entry.number])
+            if entry and not flaw and bool(listed.numbers) == bool(entry.number):
+                return self._accept(entry, listed)
+            if entry and flaw and listed.numbers[-1:] == (entry.number,) and entry.ids == self._offered:
+                await self._delete(entry)
         if flaw:
             raise DataLossError(flaw)
-        raise UnavailableError(f"The records of run {self.run!r} change faster than they can be read.")
+        raise self._too_fast()
 
-    async def _read_last(self, origin: int, numbers: list[int]) -> tuple[Entry | None, str]:
+    def _too_fast(self) -> UnavailableError:
+        return UnavailableError(f"The records of run {self.run!r} change faster than they can be read.")
+
+    def _accept(self, entry: Entry, listed: _Listed) -> Entry:
+        """Return it with what other lines have that it lacks. The next record stores that."""
+        for other in (last for last, _ in listed.others if entry.number and forks.has_news(entry, last)):
+            before, entry = entry.run.doubted, forks.merge(entry, other)
+            if found := [
+                each.step for each in entry.run.checkpoints if each.serial in entry.run.doubted.keys() - before
+            ]:
+                log.warning(_FORKED, self.run, found, self.objects.address)
+        self._known, self._listed = entry, listed
+        return entry
+
+    async def _read_last(self, listed: _Listed) -> tuple[Entry | None, str]:
         """Also say why it does not count. Passing over it would undo commits if only the one before it is lost."""
-        before = self._name(origin, (number := numbers[-1]) - 1)
-        entry, data = await _both(lambda: self._read(origin, number), lambda: self.objects.get(before))
-        if data is None and number - 1 in numbers:  # A FUSE mount can list a name before it can open it.
+        before = self._name(listed, (number := listed.numbers[-1]) - 1)
+        entry, data = await _both(lambda: self._read(listed, number), lambda: self.objects.get(before))
+        if data is None and number - 1 in listed.numbers:  # A FUSE mount can list a name before it can open it.
             return None, ""
-        if not entry or number == 1 or _is_ancestor(data, entry, number - 1):
+        if not entry or number == entry.began or _is_ancestor(data, entry, number - 1):
             return entry, ""
         return entry, (
-            f"{self.objects.address}/{self._name(origin, number)} was made from a record that the run does not have. "
+            f"{self.objects.address}/{self._name(listed, number)} was made from a record that the run does not have. "
             "If the run was put back from a backup that lacks this file, a job from before has written it: delete it. "
             f"Otherwise put back {before}."
         )
@@ -221,23 +260,44 @@ class RunLog:
         )
 
     async def _has_ancestor(self, entry: Entry, number: int) -> bool:
-        return number < 1 or _is_ancestor(await self.objects.get(self._name(entry.origin, number)), entry, number)
+        return number < entry.began or _is_ancestor(await self.objects.get(self._name(entry, number)), entry, number)
 
-    async def _read(self, origin: int, number: int) -> Entry | None:
-        name = self._name(origin, number)
+    async def _read(self, of: _Listed, number: int) -> Entry | None:
+        name = self._name(of, number)
         if (data := await self.objects.get(name)) is None:
             return None
         entry = unpack_entry(data, place := f"{self.objects.address}/{name}")
-        if (entry.origin, entry.number) != (origin, number):
+        if not _is_of(of, entry) or entry.number != number:
             raise DataLossError(f"{place} holds another record than its name says.")
         entry.run.name = self.run  # the folder may have been renamed
         return entry
 
-    async def _list(self) -> tuple[int, list[int]]:
-        place, self.is_displaced = f"{self._folder}/{_ORIGIN}", False
+    async def _list(self) -> _Listed:
+        """A mount that found no run has drawn another origin, so the lines of all origins count as others."""
+        for _ in range(_LOOKS_MAX):
+            origin, found = await self._list_all()
+            lines = defaultdict[_Listed, list[int]](list)
+            for each, line, number in sorted(found):
+                if each == origin or (
+                    line and sum(other[:2] == (each, line) for other in found) > 1
+                ):  # or it is a stray
+                    lines[_Listed(each, line)].append(number)
+            if not (own := [each for each in lines if each.origin == origin]):
+                return _Listed(origin)
+            if len(lines) == 1:
+                return own[0]._replace(numbers=tuple(lines[own[0]]))
+            last = {each: entry for each, numbers in lines.items() if (entry := await self._read(each, numbers[-1]))}
+            if len(last) == len(lines):
+                _, best = max((forks.rank(last[each]), each) for each in own)
+                others = tuple((last[each], lines[each]) for each in lines if each != best)
+                return best._replace(numbers=tuple(lines[best]), others=others)
+        raise self._too_fast()
+
+    async def _list_all(self) -> tuple[int, list[tuple[int, str, int]]]:
+        place = f"{self._folder}/{_ORIGIN}"
         listing, text = await _both(lambda: self.objects.list(self._folder), lambda: self.objects.get(place))
         names = listing.sizes
-        found = [(int(each[1]), int(each[2])) for each in map(_RECORD.fullmatch, names) if each]
+        found = [(int(each[1]), each[3] or "", int(each[2])) for each in map(_RECORD.fullmatch, names) if each]
         if text is None and names:  # the run may have been made between the two
             text = await self.objects.get(place)
         is_gone = text != b"%d\n" % self._known.origin if self._known.origin else text is None
@@ -250,14 +310,18 @@ class RunLog:
                 f"{self.objects.address}/{place} is missing or damaged. It must be one line, with the number that the "
                 "names of the records beside it begin with. To start the run afresh, delete its whole folder."
             )
-        return int(text), sorted(number for origin, number in found if origin == int(text))
+        return int(text), found
 
-    def _name(self, origin: int, number: int) -> str:
-        return f"{self._folder}/{_last_part(origin, number)}"
+    def _name(self, of: Entry | _Listed, number: int) -> str:
+        return f"{self._folder}/{_last_part(of, number)}"
 
 
-def _last_part(origin: int, number: int) -> str:
-    return f"{origin}-{number:08d}"
+def _last_part(of: Entry | _Listed, number: int) -> str:
+    return f"{of.origin}-{number:08d}-{of.line}".removesuffix("-")
+
+
+def _is_of(listed: _Listed, entry: Entry) -> bool:
+    return (listed.origin, listed.line) == (entry.origin, entry.line)
 
 
 def _id_at(entry: Entry, number: int) -> int | None:
@@ -278,6 +342,6 @@ async def _both(first: Callable[[], Awaitable[T]], second: Callable[[], Awaitabl
         await cancel_all([other])
 
 
-def _spared(numbers: list[int]) -> list[int]:
+def _spared(numbers: tuple[int, ...]) -> list[int]:
     """Those of a listing that cannot have been deleted at any time before it."""
     return [each for each in numbers if each > numbers[-1] - _NEWEST_SPARED]

@@ -10,12 +10,10 @@ BUGS = {
     "writer-believes-its-stray": Bug(
         "a stray is reported",
         _LOG,
-        {"return found == ids[-1], newest": "return await self._has_ancestor(entry, entry.number), newest"},
+        {"return found == ids[-1] and": "return await self._has_ancestor(entry, entry.number) and"},
     ),
-    "reader-believes-a-stray": Bug("a stray is believed", _LOG, {" and entry.number in _spared(numbers)": ""}),
-    "newest-record-compacted": Bug(
-        "wrong deletion", _LOG, {"doomed, self._listed = self._listed[:-count]": "doomed, self._listed = self._listed"}
-    ),
+    "reader-believes-a-stray": Bug("a stray is believed", _LOG, {" and entry.number in _spared(listed.numbers)": ""}),
+    "newest-record-compacted": Bug("wrong deletion", _LOG, {"in listed.numbers[:-count]]": "in listed.numbers]"}),
     "one-origin-for-all": Bug("id|removal|fork|deletion", _LOG, {"clock.random().randrange(1, _ORIGINS)": "1"}),
     # A change is decided on the record just before its own.
     "loser-keeps-its-draft": Bug(
@@ -40,7 +38,7 @@ BUGS = {
     "deposed-leader-goes-on": Bug("deposed", _RECORDS, {"self.is_leader and newest.leader != self.id": "False"}),
     # Storage that is put back.
     "fork-unnoticed": Bug("put back", _LOG, {" or has_forked)": ")"}),
-    "orphan-believed": Bug("DID NOT RAISE", _LOG, {"number == 1 or": "True or"}),
+    "orphan-believed": Bug("DID NOT RAISE", _LOG, {"number == entry.began or": "True or"}),
     "sweep-from-memory": Bug(
         "wrong deletion", "tiers/objects/sweeper.py", {"if (await self._look(run)).serials.": "if self._serials[run]."}
     ),

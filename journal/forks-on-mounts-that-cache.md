@@ -1,0 +1,34 @@
+# Two mounts go on from one record
+
+**The problem.** Host A commits and dies. Host B restarts the job while its FUSE mount still shows the records as they were. [No rule can make B resume from that commit](what-was-never-saved.md), but B also destroyed it, in three ways:
+
+1. Its next record took the name of A's, which such a mount allows.
+2. It issued the serial of A's commit again, and deleted A's files as orphans or with its own save.
+3. If it saw that save as open, it aborted it, and the sweep deleted it.
+
+**The rule.** A record that moves the run to another mount begins a *line* (`catalog/forks.py`).
+
+- A line's records have its name in theirs, so each name has one mount, and [the proof of the numbered records](numbered-records.md) holds within a line.
+- A line leaps over the serials that the other may have issued, and never declares those dead, nor the saves that were open.
+- The line with the highest term is the run's. Whoever lists a lower one that has gone on takes in its commits, its kept steps and what it has declared dead. The next record stores that, and only then are the lower line's records deleted.
+
+The commits that turn up are treated as an old job's that land behind a restart's restore. They become the latest unless the restart has committed, and a save of the same step replaces one. They are also in doubt, so retention spares them: a restart that saw no run at all would otherwise retire a long run's last steps with its first three.
+
+On kernel file systems and in buckets no run ever moves, and the requests are the same as before. A move costs one record, and one more read for each look until twelve records have followed.
+
+| Option | Why not |
+|---|---|
+| Keep the names, and write a second copy under the mount's own | The overwritten record leaves an orphan, which stops the run until somebody deletes a file. |
+| A name for each mount, and none for each line | A run that returns to a mount finds its next number taken by the line that it has left there. |
+| The longest line wins | Two live jobs would overtake each other, and each would replace the other's steps. |
+| Only report the fork | The commits would need a verb of their own, and their space would stay for ever. |
+| Never delete what another mount has written | Each restart on another host would leave `keep_last` checkpoints behind. |
+
+## What is left
+
+B can never tell whether it has seen A's last record, since no bound on the cache's age can be read. That leaves two choices, each between histories that B cannot tell apart.
+
+- **A save that was open when its host died.** A may have committed it, so it keeps its space. That is one partial save for each host that is lost during an upload.
+- **A step that both lines list.** A `keep` of it may be hidden. If B never retired such a step, every restart would leak, so B's retention takes it in its turn. The `keep` is lost if that comes before the mount shows it, which for the latest step takes `keep_last` commits.
+
+`tests/simulation/cases/test_forks.py` has mounts that show old records and overwrite names, while the saves' folders are fresh, which is the worst for deletions.

@@ -1,0 +1,104 @@
+"""Keeps the commits of two mounts that have each gone on from one record without seeing the other. Pure.
+
+Where two mounts can both create one name, each writes a *line* of records under names of its own. The mount that it
+has taken the run from may have written more than it can see yet. So a line issues serials far beyond that one's, and
+declares nothing dead that the other may still have committed. journal/forks-on-mounts-that-cache.md has the reasons.
+"""
+
+import copy
+import hashlib
+from collections.abc import Iterable
+
+import msgspec
+
+from shardline.format.run_log import Entry
+from shardline.format.store import Serials
+
+Ranges = tuple[tuple[int, int], ...]
+
+_LEAP_MIN, _LEAP_MAX = 1 << 16, 1 << 24
+_ENDLESS = 1 << 63
+
+
+def begin_line(after: Entry, cache: str) -> Entry:
+    """Return the run as it moves to this mount. All that move it there from that record draw the same name."""
+    digest = _digest(cache, after.origin, after.ids[-1:])
+    return msgspec.structs.replace(
+        after,
+        run=msgspec.structs.replace(after.run, next_serial=(first := _leap(after.run.next_serial, digest))),
+        line=digest.hex(),
+        began=after.number + 1,
+        unknown=_below(_undecided(after), first),
+        taken=after.taken | {after.line: after.number},
+    )
+
+
+def rank(entry: Entry) -> tuple[int, int, str]:
+    """The highest line is the run's. Writing more does not raise it, so two that are in use agree on that."""
+    return entry.term, entry.began, entry.line
+
+
+def still_unknown(entry: Entry) -> Ranges:
+    """A line knows a save that it has committed itself, though another has begun it."""
+    committed = {each.serial for each in entry.run.checkpoints} if entry.unknown else ()
+    return tuple((start, stop) for start, stop in entry.unknown if stop > start + 1 or start not in committed)
+
+
+def has_news(ours: Entry, theirs: Entry) -> bool:
+    """A line's first record only moves the run."""
+    return theirs.number > max(theirs.began, ours.taken.get(theirs.line, 0))
+
+
+def merge(ours: Entry, theirs: Entry) -> Entry:
+    """Take in what the last record of a lower line has decided. Its commits are in doubt, so retention spares them.
+
+    They are like an old job's commits behind a restart's restore: the latest, unless we have one of our own by now.
+    """
+    run, other = copy.deepcopy(ours.run), theirs.run
+    we, they = Serials(_ENDLESS, (), _undecided(ours)), Serials(_ENDLESS, (), _undecided(theirs))
+    listed = {each.serial for each in other.checkpoints}
+    found = [each for each in other.checkpoints if not we.has_issued(each.serial)]
+    stay = [each for each in run.checkpoints if each.serial in listed or not they.has_issued(each.serial)]
+    ordered, live = [*found, *stay], {each.serial for each in (*found, *stay)}
+    has_rewound = any(serial > other.next_serial for serial in run.rewinds.values())
+    if live <= listed and not has_rewound:
+        ordered = [each for each in other.checkpoints if each.serial in live]
+        run.turns, run.abandoned, run.abandoned_at = other.turns, other.abandoned, other.abandoned_at
+    by_step = {each.step: each for each in ordered}
+    run.checkpoints = [each for each in ordered if by_step[each.step] is each]
+    run.doubted |= {each.serial: True for each in found if by_step[each.step] is each}
+    run.kept_steps = [each for each in sorted({*run.kept_steps, *other.kept_steps}) if each in by_step]
+    run.periodic_steps = [each for each in sorted({*run.periodic_steps, *other.periodic_steps}) if each in by_step]
+    run.spared_steps = [each for each in sorted({*run.spared_steps, *other.spared_steps}) if each in by_step]
+    for launch in (each for each in run.launches if each.open and they.has_issued(each.open.serial)):
+        launch.open = None
+    run.arrivals = [each for each in run.arrivals if not they.has_issued(each.serial)]
+    run.highest_step = max([*by_step, *filter(None, [run.highest_step, other.highest_step])], default=None)
+    run.next_epoch, run.commits = max(run.next_epoch, other.next_epoch), max(run.commits, other.commits)
+    run.next_serial = _leap(max(run.next_serial, other.next_serial), _digest(ours.ids[-1], theirs.ids[-1]))
+    mine = (*ours.skipped, (ours.run.next_serial, run.next_serial))
+    unknown = _joined((max(a, c), min(b, d)) for a, b in mine for c, d in they.skipped)
+    return msgspec.structs.replace(ours, run=run, unknown=unknown, taken=ours.taken | {theirs.line: theirs.number})
+
+
+def _undecided(entry: Entry) -> Ranges:
+    """The serials that this record knows neither as committed nor as dead."""
+    run = entry.run
+    opened = [*(each.open.serial for each in run.launches if each.open), *(each.serial for each in run.arrivals)]
+    return _joined([*entry.skipped, *((each, each + 1) for each in opened), (run.next_serial, _ENDLESS)])
+
+
+def _below(ranges: Ranges, limit: int) -> Ranges:
+    return _joined((start, min(stop, limit)) for start, stop in ranges)
+
+
+def _joined(ranges: Iterable[tuple[int, int]]) -> Ranges:
+    return tuple(sorted({(start, stop) for start, stop in ranges if start < stop}))
+
+
+def _leap(serial: int, digest: bytes) -> int:
+    return serial + _LEAP_MIN + int.from_bytes(digest) % _LEAP_MAX
+
+
+def _digest(*parts: object) -> bytes:
+    return hashlib.blake2b(repr(parts).encode(), digest_size=8).digest()
