@@ -90,10 +90,10 @@ _SNAPSHOT_BUGS = {
     "mirror-not-checked-on-arrival": Bug(
         "wrong bytes in a mirror",
         "agent/save/mirror.py",
-        {"if checksums.tobytes() != request.checksums": "if False"},
+        {"if arriving.checksums() != request.checksums": "if False"},
     ),
     "parts-not-found": Bug("fifth promise", "agent/server.py", {"in find_parts(folder)": "in ()"}),
-    "spilled-bytes-lost": Bug("fifth promise", "agent/save/files.py", {"await in_thread(write, address)": "pass"}),
+    "spilled-bytes-lost": Bug("fifth promise", "agent/save/moving.py", {"await copy.fill(source)": "pass"}),
     "partner-never-uploads": Bug(
         "fifth promise|restart", "agent/save/saves.py", {" or part.layout_digest in view.fallbacks": ""}
     ),

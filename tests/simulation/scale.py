@@ -39,6 +39,7 @@ def _units(section_blocks: int) -> dict[str, float]:
         "_BATCH_BYTES_MAX": section,
         "PIECE_BYTES_MIN": 16,
         "agent.save.mirror.PIECE_BYTES": BLOCK_BYTES,
+        "DISK_PIECE_BYTES": BLOCK_BYTES,
         "PARTITION_BYTES": partition,
         "PARTITION_BYTES_MAX": 2 * partition + 2 * BLOCK_BYTES,
         "WIDE_PARTITION_BYTES_MIN": section,

@@ -18,6 +18,7 @@ from shardline.agent.save import freeing
 from shardline.agent.save.folder import HostFolder
 from shardline.agent.save.keeping import former_ports
 from shardline.agent.save.room import Folders
+from shardline.agent.save.wear import WRITES_A_DAY
 from shardline.agent.server import Agent, claim_host
 from shardline.copying.archive import Archive
 from shardline.daemon.serving import LogFormat, begin_logging, run_server
@@ -46,6 +47,7 @@ VARIABLES = {
     "memory_dir": "SHARDLINE_MEMORY_DIR",
     "spill_dir": "SHARDLINE_SPILL_DIR",
     "local_dir": "SHARDLINE_LOCAL_DIR",
+    "disk_writes": "SHARDLINE_DISK_WRITES",
     "metrics": "SHARDLINE_AGENT_METRICS",
     "log_format": "SHARDLINE_LOG_FORMAT",
 }
@@ -62,6 +64,7 @@ class Settings(msgspec.Struct, frozen=True):
     metrics: str | None = None
     log_format: LogFormat = LogFormat.TEXT
     local_dir: str | None = None
+    disk_writes: float = WRITES_A_DAY
 
 
 def run_for_workers(store: str, host: str) -> None:
@@ -83,6 +86,8 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     peer_ports, memory_dir, spill_dir = settings.peer_ports, _path(settings.memory_dir), _path(settings.spill_dir)
     token = host_token(store := check_store(store), is_agent=True)
     rack = named_rack(rack)
+    if not settings.disk_writes >= 0:
+        raise InvalidInputError(f"SHARDLINE_DISK_WRITES must be 0 or more, and is {settings.disk_writes}.")
     place = folder_name(store, host, token)
     folders = _folders(place, None if memory_dir == _OFF else memory_dir, spill_dir)
     folders = folders._replace(local=_local_folder(store, token, _path(settings.local_dir)))
@@ -101,6 +106,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     freeing.start()
     role = Agent(store, token, peer_listener, settings.warm, host, folders, offices, _open_archive)
     role.rack, role.key_loans, role.process = rack, key_loans, name_for_the_roll()
+    role.wear.writes_a_day = settings.disk_writes
 
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)

@@ -105,6 +105,8 @@ class BeginMirror(Message):
     launch: LaunchId
     status: SnapshotStatus
     seal: Seal
+    is_for_a_disk: bool = False
+    """It comes in pieces that are small enough to pass through a buffer, so the partner may put it on its disk."""
 
 
 class PutMirror(Message):

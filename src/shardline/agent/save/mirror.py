@@ -1,15 +1,19 @@
-"""Copies a host's sealed part of a snapshot into the memory of a partner host, which can then supply it as well."""
+"""Copies a host's sealed part of a snapshot to the memory or the disk of a partner, which can then supply it too."""
 
+import contextlib
 from collections import Counter, deque
+from collections.abc import AsyncIterator, Callable
 from weakref import WeakKeyDictionary
 
 import numpy as np
 
 from shardline.agent.save import memory
+from shardline.agent.save.disk import DISK_PIECE_BYTES, DiskCopy
+from shardline.agent.save.files import Standing
 from shardline.agent.save.room import Room
-from shardline.agent.save.sealed import InMemory, SealedPart
+from shardline.agent.save.sealed import InMemory, Lost, SealedPart
 from shardline.agent.save.state import HostSaveState, StateOnHost
-from shardline.errors import DataLossError, NotFoundError, UnavailableError
+from shardline.errors import DataLossError, NotFoundError, StagingError, UnavailableError
 from shardline.format.records import Attempt
 from shardline.format.segments import ArrivingBlocks, Segment
 from shardline.limits import ARENAS, BLOCK_BYTES, MIB, QUEUED_SECONDS, TRANSFER_SECONDS
@@ -34,28 +38,43 @@ _SPARE_BYTES = MIB // 4
 """Extra room for each rank, so that an arena can be reused when plain values grow a little."""
 
 
-async def send(client: Client, launch: LaunchId, status: SnapshotStatus, part: SealedPart, partner: str) -> None:
+async def send(
+    client: Client,
+    launch: LaunchId,
+    status: SnapshotStatus,
+    part: SealedPart,
+    partner: str,
+    is_for_a_disk: bool = False,
+) -> None:
     """Send the part to the partner. The partner itself tells the leader once it has every piece."""
-    seal, content, checksums = part.seal, part.content, part.checksums
-    if not isinstance(content, InMemory) or checksums is None:
-        raise NotFoundError("Its part is not in memory any more.")
+    seal, checksums = part.seal, part.checksums
+    assert checksums is not None
 
     async def put(address: int) -> None:
         sums = checksums[address // BLOCK_BYTES : (address + pieces.step) // BLOCK_BYTES].tobytes()
-        request, data = PutMirror(launch, seal.id, address, sums), content.views(address, pieces.step)
+        data = await part.views(address, min(pieces.step, seal.size - address))
+        request = PutMirror(launch, seal.id, address, sums)
         await client.call(partner, request, Done, payload=data, silence_seconds=TRANSFER_SECONDS)
 
-    pieces = _pieces(seal.size)
-    await client.call(partner, BeginMirror(launch, status, seal), Done, silence_seconds=_SILENCE_SECONDS)
+    begin = BeginMirror(launch, status, seal, is_for_a_disk or not isinstance(part.content, InMemory))
+    pieces = _pieces(begin)
+    await client.call(partner, begin, Done, silence_seconds=_SILENCE_SECONDS)
     await run_all(map(put, pieces), _PIECES_AT_ONCE)
 
 
 class Mirrors:
-    """The parts that this host holds for others. They are of at most as many snapshots as a worker has arenas."""
+    """The parts that this host holds for others."""
 
-    def __init__(self, room: Room) -> None:
+    def __init__(
+        self,
+        room: Room,
+        in_memory_max: Callable[[], int] = lambda: ARENAS,
+        standing: Callable[[HostSaveState], Standing] | None = None,
+    ) -> None:
+        """`in_memory_max` counts snapshots. Without `standing`, no part goes to the disk."""
         self.parts: list[HostSaveState] = []
-        self._room = room
+        self._room, self._in_memory_max, self._standing = room, in_memory_max, standing
+        self._piece_bytes: dict[HostSaveState, int] = {}
         self._unsent: dict[HostSaveState, set[int]] = {}
         """The addresses of the pieces that nobody has begun to send."""
         self._lacking = Counter[HostSaveState]()
@@ -76,7 +95,7 @@ class Mirrors:
     async def make_room(self, request: BeginMirror, connection: Connection) -> None:
         """If the part needs a new arena that does not fit, wait for the memory that this agent can free."""
         self._drop_spare_unless_it_fits(size := request.seal.size)
-        if not self._spare and size > memory.room(self._room.folders.memory):
+        if self._in_memory_max() and not self._spare and size > memory.room(self._room.folders.memory):
             async with sending_keepalives(connection):
                 await self._room.make()
 
@@ -86,17 +105,28 @@ class Mirrors:
         if self._keep_or_drop_rivals(request):
             self._needless.append(seal.id)
             return True
-        if not await self._dropped.until(lambda: len(self._per_snapshot().keys() - {attempt}) < ARENAS, _ROOM_SECONDS):
-            raise UnavailableError(f"The partner holds mirrors of {ARENAS} snapshots already.")
-        part, arena = HostSaveState(attempt, is_mirror=True), self._take_arena(seal.size, len(seal.summary.ranks))
-        arena.begin_overwriting()
+        part, most = HostSaveState(attempt, is_mirror=True), self._in_memory_max()
         checksums = np.zeros(-(-seal.size // BLOCK_BYTES), np.uint64)
-        part.sealed, part.status = SealedPart(seal, InMemory.end_to_end(arena, seal.size), checksums), request.status
-        self.parts.append(part)
+        part.sealed, part.status = SealedPart(seal, Lost("It has yet to arrive."), checksums), request.status
+        if not most and request.is_for_a_disk and self._room.disk.folder:
+            self.drop_spare()
+            self.parts.append(part)
+            part.disk_copy = copy = DiskCopy(self._room.disk)
+            async with self._on_disk(part):
+                await copy.create(self._room.disk.folder, seal.size)
+                part.sealed.content = copy.content
+        else:
+            if not await self._dropped.until(
+                lambda: len(self._per_snapshot().keys() - {attempt}) < most, _ROOM_SECONDS
+            ):
+                raise UnavailableError(f"The partner holds mirrors of {most} snapshots already.")
+            (arena := self._take_arena(seal.size, len(seal.summary.ranks))).begin_overwriting()
+            part.sealed.content = InMemory.end_to_end(arena, seal.size)
+            self.parts.append(part)
         self._needless = deque((each for each in self._needless if each != seal.id), self._needless.maxlen)
-        self._unsent[part] = set(_pieces(seal.size))
-        self._lacking[part] = len(self._unsent[part])
-        return self._finish_if_complete(part)
+        self._unsent[part], self._piece_bytes[part] = set(pieces := _pieces(request)), pieces.step
+        self._lacking[part] = len(pieces)
+        return await self._finish_if_complete(part)
 
     async def put(self, request: PutMirror, connection: Connection) -> bool:
         """Return whether this piece was the last of its part."""
@@ -108,31 +138,48 @@ class Mirrors:
         if (address := request.address) not in self._unsent.get(part, ()):
             raise NotFoundError("The partner expects no such piece.")
         self._unsent[part].remove(address)
-        (arena,), size = sealed.content.arenas, min(_pieces(sealed.seal.size).step, sealed.seal.size - address)
-        piece, into = Segment(0, size, 1, 0, request.seal, address), arena.view[address : address + size]
-        arriving = ArrivingBlocks(piece, piece.blocks, into)
+        size = min(self._piece_bytes[part], sealed.seal.size - address)
+        async with sending_keepalives(connection):
+            if copy := part.disk_copy:
+                async with self._room.disk.buffers.borrow(size) as buffer:
+                    await _receive(request, connection, buffer[:size])
+                    async with self._on_disk(part):
+                        await copy.write(address, size, buffer)
+            else:
+                await self._land(part, request, connection, size)
+            checksums = np.frombuffer(request.checksums, np.uint64)
+            sealed.checksums[address // BLOCK_BYTES :][: len(checksums)] = checksums
+            self._lacking -= Counter([part])
+            return await self._finish_if_complete(part)
+
+    async def _land(self, part: HostSaveState, request: PutMirror, connection: Connection, size: int) -> None:
+        (arena,), address = part.arenas, request.address
         self._landing[arena] += 1
         try:
-            async with sending_keepalives(connection):
-                if address + size > self._allocated.get(arena, 0):
-                    await maybe_in_thread(size, arena.allocate, address, size)
-                await connection.fetch_payload(into, arriving.advance)
+            if address + size > self._allocated.get(arena, 0):
+                await maybe_in_thread(size, arena.allocate, address, size)
+            await _receive(request, connection, arena.view[address : address + size])
         finally:
             self._landing -= Counter([arena])
             if part not in self.parts:
                 self._recycle_if_idle(arena)
-        checksums = np.frombuffer(arriving.checksums(), np.uint64)
-        if checksums.tobytes() != request.checksums:
-            raise DataLossError("A piece of the snapshot was damaged on its way to the partner.")
-        sealed.checksums[address // BLOCK_BYTES :][: len(checksums)] = checksums
-        self._lacking -= Counter([part])
-        return self._finish_if_complete(part)
+
+    @contextlib.asynccontextmanager
+    async def _on_disk(self, part: HostSaveState) -> AsyncIterator[None]:
+        try:
+            yield
+        except OSError as error:
+            if part in self.parts:
+                self.drop(part)
+            raise StagingError(f"The partner's disk does not take the mirror: {error.strerror}.") from None
+        if part not in self.parts:
+            raise NotFoundError("The partner has dropped this snapshot.")
 
     def adopt(self, part: HostSaveState) -> bool:
         """Take a complete part that an earlier agent has left, unless this one has a mirror of those ranks by now."""
         if is_new := not any(each.attempt == part.attempt and each.ranks == part.ranks for each in self.parts):
             self.parts.append(part)
-            del self._spare[max(self._arenas_max() - len(self.parts), 0) :]
+            del self._spare[self._spare_max() :]
         return is_new
 
     def drop(self, part: HostSaveState) -> None:
@@ -140,7 +187,11 @@ class Mirrors:
         part.move(StateOnHost.DONE)
         self.parts.remove(part)
         self._unsent.pop(part, None)
+        self._piece_bytes.pop(part, None)
         del self._lacking[part]
+        self.recycle(arenas)
+
+    def recycle(self, arenas: list[Arena]) -> None:
         for arena in arenas:
             self._recycle_if_idle(arena)
         self._dropped.fire()
@@ -169,21 +220,27 @@ class Mirrors:
         """
         if arena not in self._landing and self._room.may_reuse(arena):
             self._spare.append(arena)
-        del self._spare[max(self._arenas_max() - len(self.parts), 0) :]
+        del self._spare[self._spare_max() :]
 
     def _per_snapshot(self) -> Counter[Attempt]:
-        return Counter(each.attempt for each in self.parts)
+        return Counter(each.attempt for each in self.parts if each.arenas)
 
-    def _arenas_max(self) -> int:
+    def _spare_max(self) -> int:
         """A host has several parts of one snapshot if the racks are uneven, or if another host takes none."""
-        return ARENAS * max(self._per_snapshot().values(), default=1)
+        counts = self._per_snapshot()
+        return max(self._in_memory_max() * max(counts.values(), default=1) - counts.total(), 0)
 
-    def _finish_if_complete(self, part: HostSaveState) -> bool:
-        if is_complete := part.state is StateOnHost.STAGING and not self._lacking[part]:
-            part.move(StateOnHost.PACKED)
-            assert part.sealed
+    async def _finish_if_complete(self, part: HostSaveState) -> bool:
+        if part.state is not StateOnHost.STAGING or self._lacking[part]:
+            return False
+        assert part.sealed
+        if part.disk_copy and self._standing:
+            async with self._on_disk(part):
+                await part.disk_copy.describe(part.sealed, self._standing(part))
+        else:
             self._allocated[part.arenas[0]] = part.sealed.seal.size
-        return is_complete
+        part.move(StateOnHost.PACKED)
+        return True
 
     def _drop_spare_unless_it_fits(self, size: int) -> None:
         self._spare = [each for each in self._spare if each.capacity >= size]
@@ -197,7 +254,16 @@ class Mirrors:
         return self._room.new_arena(size + ranks * _SPARE_BYTES)
 
 
-def _pieces(size: int) -> range:
+async def _receive(request: PutMirror, connection: Connection, into: memoryview) -> None:
+    piece = Segment(0, len(into), 1, 0, request.seal, request.address)
+    arriving = ArrivingBlocks(piece, piece.blocks, into)
+    await connection.fetch_payload(into, arriving.advance)
+    if arriving.checksums() != request.checksums:
+        raise DataLossError("A piece of the snapshot was damaged on its way to the partner.")
+
+
+def _pieces(mirror: BeginMirror) -> range:
     """The addresses at which a part is cut for its way. Even a small one is cut, since each piece has one thread."""
-    blocks = -(-size // (_PIECES_AT_ONCE * BLOCK_BYTES))
-    return range(0, size, min(max(blocks * BLOCK_BYTES, MIB), PIECE_BYTES))
+    blocks = -(-mirror.seal.size // (_PIECES_AT_ONCE * BLOCK_BYTES))
+    most = min(PIECE_BYTES, DISK_PIECE_BYTES) if mirror.is_for_a_disk else PIECE_BYTES
+    return range(0, mirror.seal.size, min(max(blocks * BLOCK_BYTES, MIB), most))

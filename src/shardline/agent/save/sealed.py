@@ -17,6 +17,7 @@ from shardline.errors import DataLossError
 from shardline.format.segments import Scattered, checksum_blocks
 from shardline.limits import BLOCK_BYTES, KIB, SECTION_BYTES
 from shardline.native.copy import Copies
+from shardline.native.library import pointer_to
 from shardline.plan.boxes import Ints, starts_of
 from shardline.protocol.peer_api import Seal
 from shardline.rpc.host_channel import Arena, SharedMemory
@@ -78,12 +79,17 @@ class InMemory:
                 views += (self.arenas[number].view[offset : offset + length] for number, offset, length in rows)
         return views
 
+    def copy_to(self, buffer: memoryview, address: int, size: int) -> None:
+        self._copy(self._places(address, size), pointer_to(buffer))
+
     def _gather(self, places: Ints) -> memoryview:
-        numbers, offsets, sizes = places.T
-        gathered = np.empty(sizes.sum(), np.uint8)
-        sources, targets = self._pointers[numbers] + offsets, gathered.ctypes.data + starts_of(sizes)
-        Copies(np.column_stack([sources, targets, sizes])).run(np.inf)
+        gathered = np.empty(places[:, 2].sum(), np.uint8)
+        self._copy(places, gathered.ctypes.data)
         return gathered.data
+
+    def _copy(self, places: Ints, target: int) -> None:
+        numbers, offsets, sizes = places.T
+        Copies(np.column_stack([self._pointers[numbers] + offsets, target + starts_of(sizes), sizes])).run(np.inf)
 
     def _places(self, address: int, size: int) -> Ints:
         return _cut(self.places, self._addresses, address, size)
@@ -107,6 +113,9 @@ class OnDisk:
         return OnDisk(self._file, np.column_stack([np.zeros_like(numbers), starts[numbers] + offsets, sizes]))
 
     async def read(self, address: int, size: int) -> Scattered:
+        return Scattered.of(await self.read_bytes(address, size))
+
+    async def read_bytes(self, address: int, size: int) -> bytes:
         def read_runs() -> bytes:
             runs = _cut(self.places, self._addresses, address, size).tolist()
             return b"".join(os.pread(self._file.fd, length, offset) for _, offset, length in runs)
@@ -117,7 +126,7 @@ class OnDisk:
             raise CopyLostError(f"Its copy on the host's disk cannot be read: {error.strerror}.") from None
         if len(data) < size:
             raise CopyLostError("Its copy on the host's disk is cut short.")
-        return Scattered.of(data)
+        return data
 
 
 class Lost:
@@ -132,6 +141,9 @@ class Lost:
     async def read(self, address: int, size: int) -> Scattered:
         raise CopyLostError(self._why)
 
+    async def read_bytes(self, address: int, size: int) -> bytes:
+        raise CopyLostError(self._why)
+
 
 @dataclass(eq=False)
 class SealedPart:
@@ -143,6 +155,12 @@ class SealedPart:
     async def read(self, address: int, size: int) -> Scattered:
         """A part may be moved to disk between two calls."""
         return await self.content.read(address, size)
+
+    async def views(self, address: int, size: int) -> list[memoryview]:
+        """Return these bytes for a socket."""
+        if isinstance(self.content, InMemory):
+            return self.content.views(address, size)
+        return [memoryview(await self.content.read_bytes(address, size))]
 
     async def take_checksums(self) -> NDArray[np.uint64]:
         sections = map(self._checksum_section, range(0, self.seal.size, SECTION_BYTES))

@@ -77,6 +77,9 @@ class SaveBarrier:
         self.failures: dict[PartHolder, PartFailure] = {}
         self.sequences: dict[int, int] = {}
         """For the first rank of each host, how many saves and snapshots it had begun, this one included."""
+        self.disk_uses: dict[PartHolder, int] = {}
+        self.disk_use = 0
+        """The last `DiskUse` of each holder that has had one, and all that any has ever had."""
         self.has_latecomers = False
         self.is_taken_over = False
         """Whether it began under another leader or agent. An outage may then have used up its time."""
@@ -142,6 +145,9 @@ class SaveBarrier:
             (self._unmirrored if save.is_mirror else self._unowned).discard(save.layout_digest)
             part.fingerprints, part.sealed_for[holder] = save.fingerprints, save.sealed_for
             part.seals[holder] = save.seal
+            if save.disk or holder in self.disk_uses:
+                self.disk_uses[holder] = save.disk
+                self.disk_use |= save.disk
             if save.sealed_for and not save.is_mirror:
                 part.lacks_files = save.lacks_files
             if save.failed_partners:

@@ -160,10 +160,11 @@ class Mirroring:
         return {agent: ring.addresses[agent] for agent in lacking}
 
     def _to_mirror(self, snapshots: Sequence[LeaderSave]) -> Iterator[LeaderSave]:
-        return (each for each in snapshots if not each.outcome and each.is_reported and self._has_mirrors(each))
+        pending = (each for each in snapshots if not each.outcome and (each.is_chosen or not each.needs_disk))
+        return (each for each in pending if each.is_reported and self._has_mirrors(each))
 
     def _has_mirrors(self, snapshot: LeaderSave) -> bool:
-        return self._membership.wants_mirror and len(snapshot.barrier.parts) > 1
+        return self._membership.wants_mirror and len(snapshot.barrier.parts) > 1 and not snapshot.lacks_disk
 
     def _outcome(self, snapshot: LeaderSave, now: float) -> SnapshotOutcome | None:
         barrier, membership = snapshot.barrier, self._membership
@@ -171,8 +172,9 @@ class Mirroring:
             return "staged"
         if not snapshot.is_reported:
             return "staged" if barrier.seconds_awaited(now) > LOST_HOST_SECONDS else None
-        if barrier.is_sealed(self._has_mirrors(snapshot)):
+        if not snapshot.awaits_disk and barrier.is_sealed(self._has_mirrors(snapshot)):
             is_safe = self._has_mirrors(snapshot) or not any(part.lacks_files for part in barrier.parts.values())
+            is_safe &= not snapshot.lacks_disk
             return "held" if membership.wants_mirror and is_safe and snapshot.is_admitted else "staged"
         if not self._has_mirrors(snapshot):
             is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))

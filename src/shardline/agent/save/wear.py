@@ -1,0 +1,49 @@
+"""The budget of a drive's writes. A day's worth may be spent at once, and it comes back evenly.
+
+What is owed is kept in a file beside the folder, or each restart of a job would begin with a fresh day.
+"""
+
+import contextlib
+import os
+
+from shardline.agent.save.folder import HostFolder
+from shardline.runtime import clock
+
+WRITES_A_DAY = 1.0
+"""How often the drive may be filled in a day. Drives for servers that mostly read are rated for this."""
+_DAY_SECONDS = 86_400.0
+_STORED_SECONDS_MIN = _DAY_SECONDS / 100
+"""Less is not worth a file that would stay behind."""
+
+
+class Wear:
+    def __init__(self, folder: HostFolder | None) -> None:
+        self.writes_a_day = WRITES_A_DAY
+        self._path = folder.path.with_name(f"{folder.path.name}.writes") if folder else None
+        self._paid_at = clock.now()
+
+    @property
+    def is_spent(self) -> bool:
+        return not self.writes_a_day or self._seconds_owed() >= _DAY_SECONDS
+
+    def add(self, size: int, drive_bytes: int) -> None:
+        """What cannot wait, as on notice, is written though the budget is spent. It is owed all the same."""
+        seconds = _DAY_SECONDS * size / (self.writes_a_day * drive_bytes) if self.writes_a_day and drive_bytes else 0
+        self._paid_at = clock.now() + self._seconds_owed() + seconds
+
+    def load(self) -> None:
+        """This and `store` wait for the disk. A wrong clock costs a day's writes at most."""
+        with contextlib.suppress(OSError, ValueError):
+            if self._path and self._path.lstat().st_uid == os.geteuid():
+                owed = min(int(self._path.read_text()) - clock.calendar_time(), 2 * _DAY_SECONDS)
+                self._paid_at = max(self._paid_at, clock.now() + owed)
+
+    def store(self) -> None:
+        with contextlib.suppress(OSError):
+            if self._path and (owed := self._seconds_owed()) >= _STORED_SECONDS_MIN:
+                self._path.unlink(missing_ok=True)
+                with open(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
+                    file.write(str(int(clock.calendar_time() + owed)))
+
+    def _seconds_owed(self) -> float:
+        return max(self._paid_at - clock.now(), 0)

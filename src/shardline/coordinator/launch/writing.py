@@ -1,0 +1,71 @@
+"""Chooses the snapshots that the hosts write to their own disks, so that all write the same. Nothing here does I/O.
+
+One is written at a time, and none while some host has spent its budget of writes. If a host can hold a snapshot only
+with its disk, those that are not written are only staged. Otherwise the newest is written behind the job.
+"""
+
+from collections.abc import Sequence
+
+from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.save import LeaderSave
+from shardline.format.records import Attempt
+from shardline.limits import LOST_HOST_SECONDS
+from shardline.protocol.coordinator_api import DiskUse
+
+
+class Writing:
+    def __init__(self, membership: Membership) -> None:
+        self.attempt: Attempt | None = None
+        self.is_needed = False
+        """Whether the newest snapshot can be held only with some host's disk."""
+        self._membership = membership
+
+    def advance(self, snapshots: Sequence[LeaderSave], now: float) -> None:
+        """Call this before the snapshots get their outcomes."""
+        for snapshot in snapshots:
+            self.is_needed = snapshot.needs_disk
+            snapshot.is_on_disk = snapshot.is_on_disk or _is_complete_on_disk(snapshot)
+        current = next((each for each in snapshots if each.attempt == self.attempt), None)
+        if current and current.is_sound:
+            current.is_being_written = self._is_being_written(current, now)
+            if current.is_being_written or not current.outcome:
+                return
+        self.attempt = None
+        pending = [each for each in snapshots if each.needs_disk and not each.outcome and each.is_chosen is None]
+        behind = [each for each in snapshots[-1:] if not each.needs_disk and each.barrier.disk_use & DiskUse.DUE]
+        for snapshot in (each for each in pending[:1] or behind if each.is_reported and each.is_chosen is None):
+            snapshot.is_chosen = snapshot.is_being_written = not snapshot.barrier.disk_use & DiskUse.SPENT
+            self.attempt = snapshot.attempt if snapshot.is_chosen else None
+
+    def kept(self, snapshots: Sequence[LeaderSave], committed_sequence: int) -> list[LeaderSave]:
+        """The newest that is complete on the disks stays until a later one is, so a kill at any moment leaves one.
+
+        A later one stays while it is written, and while the hosts that may have the rest of it have yet to call.
+        """
+        kept = []
+        for each in (each for each in reversed(snapshots) if each.is_sound and each.sequence > committed_sequence):
+            may_be_on_disk = each.barrier.disk_use & DiskUse.WRITTEN and not each.barrier.is_complete
+            if each.is_on_disk or may_be_on_disk or each.attempt == self.attempt:
+                kept.append(each)
+            if each.is_on_disk and each.attempt != self.attempt:  # until then its mirrors may not be there
+                break
+        return kept
+
+    def _is_being_written(self, snapshot: LeaderSave, now: float) -> bool:
+        barrier, membership = snapshot.barrier, self._membership
+        due = (each for each, use in barrier.disk_uses.items() if use & (DiskUse.DUE | DiskUse.FAILED) == DiskUse.DUE)
+        able = (each.agent for each in due if each not in barrier.failures and not membership.is_replaced(each.agent))
+        return any(membership.silence(agent, now) < LOST_HOST_SECONDS for agent in able)
+
+
+def _is_complete_on_disk(snapshot: LeaderSave) -> bool:
+    """Where disks only make up for memory, a host that has enough keeps its part in an arena."""
+    barrier = snapshot.barrier
+    if not (barrier.disk_use & DiskUse.WRITTEN and barrier.is_complete):
+        return False
+    for part in barrier.parts.values():
+        uses = [barrier.disk_uses.get(each, 0) for each in barrier.able_holders(part)]
+        stays_in_memory = snapshot.needs_disk and not any(each & DiskUse.DUE for each in uses)
+        if not (stays_in_memory or any(each & DiskUse.WRITTEN for each in uses)):
+            return False
+    return True
