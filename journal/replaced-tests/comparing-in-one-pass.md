@@ -13,3 +13,5 @@
 No workload or seed of a fault test has changed.
 
 A second reader found the first four as strict or stricter. The last is weaker: it demands the failure of a snapshot that used to be held. The failure is reported, so no promise breaks, but a program that works today loses that snapshot.
+
+Another reader found that this file no longer made a save with a flipped bit, checked the bytes of a commit of the ranks' shares, or saved a model that rank 0 leaves out. So a wrong commit could have passed. It does all three again.

@@ -37,9 +37,9 @@ def tensors_of(state):
     return [*state["model"].parameters(), *(entry[key] for entry in moments for key in sorted(entry))]
 
 
-def assert_restores(ckpt, state, **options):
+def assert_restores(ckpt, state, step="held", **options):
     other = new_state(**options)
-    assert ckpt.restore(other, "held") is not None
+    assert ckpt.restore(other, step) is not None
     assert all(torch.equal(*pair) for pair in zip(tensors_of(state), tensors_of(other), strict=True))
 
 
@@ -64,17 +64,19 @@ def snapshot_and_flip_a_bit(store, run):
         staged = staged_weights(ckpt)
         assert_restores(ckpt, state)
     with Checkpointer(store, run, host=f"{run}-{dist.get_rank()}") as ckpt:
-        ckpt.restore(state)
+        assert_restores(ckpt, state, 5)  # which `close` has committed from the ranks' shares
         assert hold(ckpt, 6, state)[0] == "held"
         if dist.get_rank() == 1:
             state["model"].module[2].weight.data.view(torch.int32)[100, 7] ^= 1 << 20
-        return staged, *hold(ckpt, 7, state)
+        save = ckpt.save(7, state).wait(PATIENCE)
+        return staged, [(save.status, save.reason), hold(ckpt, 8, state)]
 
 
 def test_each_rank_stages_its_share_and_a_flipped_bit_is_blamed_on_its_rank(healthy):
-    for staged, status, reason in on_ranks(healthy, RANKS, snapshot_and_flip_a_bit, run := secrets.token_hex(8)):
+    for staged, outcomes in on_ranks(healthy, RANKS, snapshot_and_flip_a_bit, run := secrets.token_hex(8)):
         assert staged == 3  # of the nine that it holds
-        assert status == "failed" and f"outvote rank 1 on host '{run}-1'" in reason
+        for status, reason in outcomes:
+            assert status == "failed" and f"outvote rank 1 on host '{run}-1'" in reason
 
 
 def leave_the_model_out(store, run):
@@ -98,6 +100,25 @@ def leave_the_model_out(store, run):
 
 def test_some_ranks_may_leave_the_model_out_and_no_step_mixes_theirs_in(healthy):
     on_ranks(healthy, RANKS, leave_the_model_out, secrets.token_hex(8))
+
+
+def save_on_some_ranks(store, run):
+    train(state := new_state())
+    with Checkpointer(store, run) as ckpt:
+        assert [hold(ckpt, step, state)[0] for step in (1, 2)] == ["held"] * 2
+        for step, ranks in enumerate([[0], [2], [1, 2], range(RANKS)], 3):
+            train(state)
+            own = {"a": 1} | (state if dist.get_rank() in ranks else {})
+            assert ckpt.save(step, own, overlap=step % 2 == 1).wait(PATIENCE).status == "committed"
+            assert_restores(ckpt, state, step)
+        other = {"model": {"0.weight": torch.ones(WIDTH, WIDTH), "1.weight": torch.ones(3)}}
+        ckpt.commit(7, {"a": 1} | (other if dist.get_rank() == 1 else {}))
+        return sorted(ckpt.describe().tensors)
+
+
+def test_a_save_after_such_snapshots_has_just_what_its_ranks_have_given(healthy):
+    for names in on_ranks(healthy, RANKS, save_on_some_ranks, secrets.token_hex(8)):
+        assert names == ["model.0.weight", "model.1.weight"]
 
 
 def leave_it_out_of_two_at_once(store, run):

@@ -185,7 +185,9 @@ def resume_with_settings(store, run, kind):
         model = nn.ModuleDict({str(dist.get_rank()): nn.Linear(2, 2)})
         optimizer, kinds = torch.optim.SGD(model.parameters()), torch.optim.lr_scheduler
         scheduler = kinds.StepLR(optimizer, 100 if kind == "milestones" else setting)
-        if kind != "plain":
+        if kind == "no first rates":
+            scheduler = kinds.ReduceLROnPlateau(optimizer, patience=setting)
+        elif kind != "plain":
             inner = [kinds.ConstantLR(optimizer), scheduler]
             scheduler = kinds.SequentialLR(optimizer, inner, [setting if kind == "milestones" else 5])
         return {"model": model, "optimizer": optimizer, "scheduler": scheduler}
@@ -194,7 +196,7 @@ def resume_with_settings(store, run, kind):
     for number, settings in enumerate([(100, 100), (100, 200)]):
         saved, state = (state_with(settings[dist.get_rank()]) for _ in range(2))
         saved["optimizer"].step()
-        saved["scheduler"].step()
+        saved["scheduler"].step(*[1.0] * (kind == "no first rates"))
         with Checkpointer(store, f"{run}-{number}", timeout=PATIENCE, may_differ=["scheduler.*"]) as ckpt:
             ckpt.stores_tree = False
             ckpt.commit(1, saved)
@@ -207,7 +209,7 @@ def resume_with_settings(store, run, kind):
     return found
 
 
-@pytest.mark.parametrize("kind", ["plain", "within another", "milestones"])
+@pytest.mark.parametrize("kind", ["plain", "within another", "milestones", "no first rates"])
 def test_no_stage_gets_another_s_setting_from_such_a_step(healthy, kind):
     found = on_ranks(healthy, 2, resume_with_settings, secrets.token_hex(8), kind)
     refusal = "It is [100], and [200]" if kind == "milestones" else "It is 100, and 200"
