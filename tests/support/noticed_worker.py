@@ -29,6 +29,8 @@ with Checkpointer(store, "run", rank=rank, world_size=size, launch="first", host
         signal.signal(signal.SIGTERM, signal.signal(signal.SIGTERM, own_handler))
     if how == "handler hangs":
         signal.signal(signal.SIGTERM, lambda *_: time.sleep(1000))
+    if how == "handler exits":
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(7))
     if how == "handler after":
         assert signal.signal(signal.SIGTERM, own_handler) == signal.SIG_DFL
     for step in 1, 2, 3:

@@ -1,16 +1,18 @@
-"""Says when a worker that has had SIGTERM may die. Its host may be taken away as soon as it has."""
+"""Says when a worker that has had SIGTERM, or a process that is exiting, may go. Its host may be taken away then."""
 
+import asyncio
 import contextlib
 import logging
+import socket
 from collections import Counter
 from collections.abc import Callable, Iterable
 
 from shardline.agent import calls
-from shardline.agent.launch import HostLaunch
+from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.worker_channel import Messages
 from shardline.errors import ShardlineError
 from shardline.limits import RETRY_SECONDS
-from shardline.protocol.agent_api import Dying
+from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime.tasks import first_of
 
 log = logging.getLogger(__name__)
@@ -22,32 +24,45 @@ class Notices:
     ) -> None:
         self._launches, self._on_change, self._hosts_its_store = launches, on_change, hosts_its_store
         self._held = Counter[HostLaunch]()
-        """How many workers of each launch wait to die."""
+        """How many processes wait for each launch."""
 
     def __bool__(self) -> bool:
         return bool(self._held)
 
     def covers(self, launch: HostLaunch) -> bool:
-        """Whether some worker waits until this launch's work is safe."""
+        """Whether some process waits until this launch's work is safe."""
         return any(_goes_with(launch, each) for each in self._held)
 
-    async def hold(self, launch: HostLaunch, dying: Dying, messages: Messages) -> None:
+    async def hold(self, launch: HostLaunch, messages: Messages) -> None:
         """Return once the worker, which the launch has removed, may die or has died."""
         launch.report_status(urgently=True)
-        await first_of(self._until_free(launch, dying), _until_silent(messages))
+        await first_of(self._make_safe(launch), _until_silent(messages))
 
-    async def _until_free(self, launch: HostLaunch, dying: Dying) -> None:
-        if dying.is_restartable:
-            # After a crash the signal is the launcher's own. It stays, and so does this agent.
-            await self._until(launch, lambda: self._is_safe(launch) or _has_crashed(launch) is not None)
-            if _has_crashed(launch):
-                return
-        log.info("A worker of run %r has had SIGTERM, and waits until this host's work is safe", launch.id.run)
+    async def keep_tie(self, launch: HostLaunch, worker: Worker, end: SharedMemory) -> None:
+        """Hang up once the process at the other end need not wait for this worker's launch. See runtime/ties.py."""
+
+        async def until_needless() -> None:
+            await launch.changed.until(lambda: not launch.present(), None)
+            await self._until(launch, lambda: launch not in self._launches() and self._is_safe(launch))
+
+        async def serve_exit() -> None:
+            if await loop.sock_recv(tie, 1):
+                await launch.changed.until(lambda: worker.member.left, RETRY_SECONDS)  # its last words may be unread
+                await first_of(self._make_safe(launch), loop.sock_recv(tie, 1))
+
+        loop = asyncio.get_running_loop()
+        with contextlib.suppress(OSError), socket.socket(fileno=end.detach()) as tie:
+            tie.setblocking(False)
+            await first_of(until_needless(), serve_exit())
+
+    async def _make_safe(self, launch: HostLaunch) -> None:
+        if not self._is_safe(launch):
+            log.info("A process of run %r is ending, and waits until this host's work is safe", launch.id.run)
         self._held[launch] += 1
         try:
             self._on_change()
             await self._until(launch, lambda: self._is_safe(launch))
-            if self._hosts_its_store:
+            if self._hosts_its_store and launch in self._launches():
                 with contextlib.suppress(ShardlineError):
                     await calls.await_end(launch.context, launch)
         finally:
@@ -65,10 +80,6 @@ class Notices:
 def _goes_with(launch: HostLaunch, noticed: HostLaunch) -> bool:
     """A job may have resumed from an earlier launch's snapshot, which is still only in memory."""
     return launch is noticed or (launch.id.run == noticed.id.run and not launch.present())
-
-
-def _has_crashed(launch: HostLaunch) -> bool | None:
-    return launch.view.has_crashed if launch.view else None
 
 
 async def _until_silent(messages: Messages) -> None:

@@ -8,6 +8,7 @@ import sys
 import time
 from pathlib import Path
 
+import psutil
 import pytest
 from commands import serving
 from harness import PATIENCE, eventually
@@ -20,6 +21,8 @@ from shardline.limits import NOTICE_SECONDS
 
 SUPPORT = Path(__file__).parents[2] / "support"
 RUN = [sys.executable, "-m", "shardline", "run", "--"]
+TORCHRUN = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
+TORCHRUN += ["--max-restarts=3", "--no-python"]
 AS_FIRST_PROCESS = ["unshare", "--map-root-user", "--pid", "--kill-child", "--mount-proc"]
 KILLED = -signal.SIGTERM
 A_WHILE = 1.0
@@ -69,6 +72,10 @@ def assert_alive_for_a_while(*workers):
 
 def only_child(process):
     return int(subprocess.check_output(["pgrep", "-o", "-P", str(process.pid)]))
+
+
+def children(process):
+    return [each.pid for each in psutil.Process(process.pid).children()]
 
 
 @pytest.fixture
@@ -125,22 +132,49 @@ def test_a_worker_of_a_service_agent_dies_at_once(cluster, uploads_held):
         assert worker.wait(AT_ONCE) == KILLED
 
 
-@pytest.mark.parametrize("restarts", ["0", "3"])
+def test_a_program_whose_handler_exits_with_an_error_waits_for_the_commit(cluster, uploads_held):
+    with job(cluster, how="handler exits") as (worker,):
+        worker.terminate()
+        eventually(lambda: cluster.status().saves, AT_ONCE)
+        assert_alive_for_a_while(worker)
+        worker.terminate()
+        assert_alive_for_a_while(worker)
+        uploads_held.close()
+        assert worker.wait(AT_ONCE) == 7
+        assert cluster.steps("run") == [3]
+
+
 @pytest.mark.parametrize("hosts", ["aa", "ab"])
-def test_after_a_crash_a_worker_is_held_unless_torchrun_restarts_it(cluster, uploads_held, hosts, restarts):
-    with job(cluster, hosts, TORCHELASTIC_MAX_RESTARTS=restarts) as (crashing, other):
+def test_after_a_crash_a_worker_is_held_too(cluster, uploads_held, hosts):
+    with job(cluster, hosts) as (crashing, other):
         crashing.kill()
         crashing.wait()
         eventually(lambda: cluster.status().saves)
         other.terminate()
-        if restarts == "0":
-            assert_alive_for_a_while(other)
-            uploads_held.close()
+        assert_alive_for_a_while(other)
+        uploads_held.close()
         assert other.wait(AT_ONCE) == KILLED
 
 
+@pytest.mark.parametrize("how", ["waits", "handler after", "crashes first"])
+def test_torchrun_lets_its_workers_go_at_once_and_waits_for_the_commit_itself(cluster, uploads_held, how):
+    with job(cluster, how=how, before=TORCHRUN) as (torchrun,):
+        worker = only_child(torchrun)
+        if how == "crashes first":  # The worker that replaces it gets no further than its start.
+            os.kill(worker, signal.SIGKILL)
+            eventually(lambda: set(children(torchrun)) - {worker}, AT_ONCE)
+        torchrun.terminate()
+        eventually(lambda: not children(torchrun), AT_ONCE)
+        time.sleep(3)  # torchrun is slow to exit anyway
+        torchrun.terminate()
+        assert_alive_for_a_while(torchrun)
+        uploads_held.close()
+        torchrun.wait(AT_ONCE)
+        assert cluster.steps("run") == [3]
+
+
 def test_a_crash_that_follows_the_notice_lets_no_worker_go(cluster, uploads_held):
-    with job(cluster, "abb", TORCHELASTIC_MAX_RESTARTS="3") as (early, crashing, late):
+    with job(cluster, "abb") as (early, crashing, late):
         early.terminate()
         eventually(lambda: cluster.status().saves)
         crashing.kill()
@@ -216,6 +250,9 @@ def test_run_has_the_snapshot_committed_while_the_program_s_handler_hangs(hosted
         try:
             run.terminate()
             eventually(lambda: hosted_folder.steps("run") == [3], AT_ONCE)  # a job that hangs gets that after 30 s
+            # All may be killed now, and a restart on other hosts must not wait for these.
+            time.sleep(A_WHILE)
+            assert not any(each.may_have_a_snapshot for each in hosted_folder.entry("run").run.launches)
         finally:
             os.kill(worker, signal.SIGKILL)
         assert run.wait(PATIENCE) == -signal.SIGKILL

@@ -6,7 +6,6 @@ still gives the default, and a handler that the program installs replaces it. Se
 """
 
 import ctypes
-import os
 import socket
 from functools import cache
 
@@ -15,11 +14,7 @@ import msgspec
 from shardline.limits import NOTICE_SECONDS
 from shardline.native.library import kernels
 from shardline.protocol.agent_api import Dying
-
-_WARNING = (
-    f"shardline: This host's newest snapshot is not committed {NOTICE_SECONDS:g} s after SIGTERM, and is lost if its "
-    "agent ends with the job. To wait longer, start the job with `shardline run`.\n"
-).encode()
+from shardline.runtime.ties import WARNING
 
 _native = ctypes.PyDLL(kernels._name)
 """Its calls keep the GIL, so Python cannot install a handler between their look at the old one and their change."""
@@ -38,5 +33,5 @@ def renew_handler() -> None:
 
 @cache
 def _set_terms() -> None:
-    packet = msgspec.msgpack.encode(Dying(is_restartable=os.environ.get("TORCHELASTIC_MAX_RESTARTS", "0") != "0"))
-    _native.set_notice_terms(packet, len(packet), _WARNING, int(NOTICE_SECONDS * 1000))
+    packet = msgspec.msgpack.encode(Dying())
+    _native.set_notice_terms(packet, len(packet), WARNING.encode(), int(NOTICE_SECONDS * 1000))
