@@ -181,7 +181,7 @@ def test_a_folder_moves_whole_pages_of_the_host_past_the_cache(tmp_path, monkeyp
 
     is_direct = []
     monkeypatch.setattr(direct_io, "PAGE_BYTES", page)
-    monkeypatch.setattr(direct_io, "_set_direct", lambda _, is_wanted: is_direct.append(is_wanted) or is_wanted)
+    monkeypatch.setattr(direct_io, "set_direct", lambda _, is_wanted: is_direct.append(is_wanted) or is_wanted)
     for name in "pwrite", "preadv":
         monkeypatch.setattr(os, name, noting(getattr(os, name)))
     run_on_new_loop(check(Folder(str(tmp_path))))

@@ -29,7 +29,7 @@ def write_all(fd: int, data: memoryview, offset: int, page: int = ALIGNMENT) -> 
     pages = range(head, len(data) - (len(data) - head) % page if is_aligned else 0, page)
     done = 0
     while done < len(data):
-        is_direct = _set_direct(fd, done in pages)
+        is_direct = set_direct(fd, done in pages)
         stop = pages.stop if is_direct else pages.start if pages and done < pages.start else len(data)
         try:
             done += os.pwrite(fd, data[done:stop], offset + done)
@@ -54,7 +54,7 @@ def read_ranges(
 
 
 def open_for_reading(path: Path) -> int:
-    _set_direct(fd := os.open(path, os.O_RDONLY), True)
+    set_direct(fd := os.open(path, os.O_RDONLY), True)
     return fd
 
 
@@ -84,7 +84,7 @@ def _read_pages(fd: int, pages: memoryview, offset: int) -> int:
     except OSError as error:
         if error.errno != errno.EINVAL:
             raise
-        _set_direct(fd, False)
+        set_direct(fd, False)
         return os.preadv(fd, [pages], offset)
 
 
@@ -92,7 +92,7 @@ def round_up(size: int, page: int = ALIGNMENT) -> int:
     return -(-size // page) * page
 
 
-def _set_direct(fd: int, is_wanted: bool) -> bool:
+def set_direct(fd: int, is_wanted: bool) -> bool:
     try:
         fcntl.fcntl(fd, fcntl.F_SETFL, os.O_DIRECT if is_wanted else 0)
     except OSError:

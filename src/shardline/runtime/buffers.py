@@ -39,7 +39,7 @@ class Buffers:
         since each small page takes a place of its own in the disk's queue (journal/disks-at-their-speed.md).
         """
         async with self._slots:
-            buffer = self._free.pop()[0] if self._free else self._allocate()
+            buffer = self._free.pop()[0] if self._free else _allocate(self._size)
             try:
                 yield (_huge_part(buffer) if disk_bytes >= BULK_BYTES else buffer)[: self._size]
             finally:
@@ -58,11 +58,12 @@ class Buffers:
             asyncio.get_running_loop().call_later(self._idle_seconds / 3, self._trim) if self._free else None
         )
 
-    def _allocate(self) -> memoryview:
-        memory = mmap.mmap(-1, 2 * _HUGE_PAGE_BYTES + self._size, mmap.MAP_PRIVATE)
-        with contextlib.suppress(OSError):  # no huge pages
-            memory.madvise(linux.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)
-        return memoryview(memory)
+
+def _allocate(size: int) -> memoryview:
+    memory = mmap.mmap(-1, 2 * _HUGE_PAGE_BYTES + size, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # no huge pages
+        memory.madvise(linux.MADV_HUGEPAGE, _HUGE_PAGE_BYTES)
+    return memoryview(memory)
 
 
 _pools: weakref.WeakSet[Buffers] = weakref.WeakSet()
@@ -75,6 +76,13 @@ def free_idle_buffers() -> None:
 
 def _huge_part(buffer: memoryview) -> memoryview:
     return buffer[_HUGE_PAGE_BYTES + -ctypes.addressof(ctypes.c_char.from_buffer(buffer)) % _HUGE_PAGE_BYTES :]
+
+
+def for_a_disk(size: int) -> memoryview:
+    """A fresh buffer that is aligned for direct transfers, in huge pages if it is large."""
+    if size < _HUGE_PAGE_BYTES:
+        return memoryview(mmap.mmap(-1, size, mmap.MAP_PRIVATE))
+    return _huge_part(_allocate(size))[:size]
 
 
 def carve(buffer: memoryview, count: int, size: int) -> list[memoryview]:

@@ -75,6 +75,7 @@ RUNS = {
     "speed.figures": Tiny("--size 1MB --repeats 1", "diverged"),
     "speed.first_commit": Tiny("--repeats 1", "after the coordinator's agent is killed", "first_commit"),
     "speed.hardware": Tiny(f"commit {JOB}", '"node_cpu_seconds_per_gb"', "hardware"),
+    "speed.host_disk": Tiny("--mib 8 --tries 1", "read: "),
     "speed.mirror": Tiny("--size 8MiB --mirrors 3", r"\d missed", "mirror", judges_speed=True),
     "speed.transfer": Tiny("--megabytes 1", "import", "transfer"),
 }

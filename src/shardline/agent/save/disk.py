@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import errno
 import fcntl
-import mmap
 import os
 import shutil
 import threading
@@ -27,7 +26,7 @@ from shardline.limits import DISK_HUNG_SECONDS, MIB
 from shardline.native.direct_io import round_up, write_all
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
-from shardline.runtime.buffers import Buffers
+from shardline.runtime.buffers import Buffers, for_a_disk
 from shardline.runtime.files import sync_directory
 from shardline.runtime.tasks import run_all
 from shardline.runtime.threads import ThreadPool
@@ -35,9 +34,9 @@ from shardline.runtime.threads import ThreadPool
 T = TypeVar("T")
 
 DISK_PIECE_BYTES = 4 * MIB
-_WRITES_AT_ONCE = 4
+_WRITES_AT_ONCE = 8
 
-_threads = ThreadPool(2 * _WRITES_AT_ONCE)
+_threads = ThreadPool(_WRITES_AT_ONCE)
 _of_thread = threading.local()
 
 
@@ -46,7 +45,7 @@ class Disk:
         """`folder` takes the parts of running jobs. If it `is_local`, it also takes those that fit in memory."""
         self.folder, self.is_local = folder, is_local
         self.wear = Wear(folder)
-        self.buffers = Buffers(_WRITES_AT_ONCE, DISK_PIECE_BYTES)
+        self.buffers = Buffers(_WRITES_AT_ONCE // 2, DISK_PIECE_BYTES)
         """For mirrors, on their way from a link to the disk."""
         self._unawaited: set[asyncio.Future[None]] = set()
 
@@ -101,7 +100,7 @@ class DiskCopy:
     async def fill(self, source: InMemory) -> None:
         def write(address: int) -> None:
             if not hasattr(_of_thread, "buffer"):
-                _of_thread.buffer = memoryview(mmap.mmap(-1, DISK_PIECE_BYTES, mmap.MAP_PRIVATE))
+                _of_thread.buffer = for_a_disk(DISK_PIECE_BYTES)
             source.copy_to(_of_thread.buffer, address, size := min(DISK_PIECE_BYTES, source.size - address))
             self._write(address, _of_thread.buffer[: round_up(size)])
 

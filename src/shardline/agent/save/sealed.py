@@ -17,10 +17,12 @@ from shardline.errors import DataLossError
 from shardline.format.segments import Scattered, checksum_blocks
 from shardline.limits import BLOCK_BYTES, KIB, SECTION_BYTES
 from shardline.native.copy import Copies
+from shardline.native.direct_io import ALIGNMENT, read_ranges_of, set_direct
 from shardline.native.library import pointer_to
 from shardline.plan.boxes import Ints, starts_of
 from shardline.protocol.peer_api import Seal
 from shardline.rpc.host_channel import Arena, SharedMemory
+from shardline.runtime.buffers import for_a_disk
 from shardline.runtime.tasks import in_thread, maybe_in_thread, run_all
 
 TAKEN = "A worker has written to the arena of this snapshot."
@@ -106,6 +108,7 @@ class OnDisk:
     def __init__(self, file: SharedMemory, places: Ints) -> None:
         self.arenas, self.places = list[Arena](), places
         self._file, self._addresses = file, starts_of(places[:, 2])
+        set_direct(file.fd, len(places) == 1)
 
     def select(self, places: Ints, arena_sizes: Sequence[int]) -> "OnDisk":
         """Return the bytes at those places of the arenas, which lie end to end in the file."""
@@ -115,10 +118,14 @@ class OnDisk:
     async def read(self, address: int, size: int) -> Scattered:
         return Scattered.of(await self.read_bytes(address, size))
 
-    async def read_bytes(self, address: int, size: int) -> bytes:
-        def read_runs() -> bytes:
-            runs = _cut(self.places, self._addresses, address, size).tolist()
-            return b"".join(os.pread(self._file.fd, length, offset) for _, offset, length in runs)
+    async def read_bytes(self, address: int, size: int) -> memoryview:
+        def read_runs() -> memoryview:
+            runs = [
+                (offset, length) for _, offset, length in _cut(self.places, self._addresses, address, size).tolist()
+            ]
+            if len(self.places) == 1:
+                return read_ranges_of(self._file.fd, runs, for_a_disk(size + 2 * ALIGNMENT), ALIGNMENT)[0]
+            return memoryview(b"".join(os.pread(self._file.fd, length, offset) for offset, length in runs))
 
         try:
             data = await in_thread(read_runs)
@@ -141,7 +148,7 @@ class Lost:
     async def read(self, address: int, size: int) -> Scattered:
         raise CopyLostError(self._why)
 
-    async def read_bytes(self, address: int, size: int) -> bytes:
+    async def read_bytes(self, address: int, size: int) -> memoryview:
         raise CopyLostError(self._why)
 
 
@@ -160,7 +167,7 @@ class SealedPart:
         """Return these bytes for a socket."""
         if isinstance(self.content, InMemory):
             return self.content.views(address, size)
-        return [memoryview(await self.content.read_bytes(address, size))]
+        return [await self.content.read_bytes(address, size)]
 
     async def take_checksums(self) -> NDArray[np.uint64]:
         sections = map(self._checksum_section, range(0, self.seal.size, SECTION_BYTES))
