@@ -13,7 +13,8 @@ class Abridger:
         self._sent: set[bytes] = set()
 
     def abridge(self, status: HostStatus, view: LaunchView | None) -> HostStatus:
-        members, saves = msgspec.msgpack.encode(status.members), list(map(_gist_of, status.saves))
+        members = msgspec.msgpack.encode((status.members, status.address, status.has_archive))  # a summary has none
+        saves = list(map(_gist_of, status.saves))
         heard, self._heard, self._sent = self._heard, set(), {members, *saves}
         is_running = bool(status.members) and all(each.epoch and not each.left for each in status.members)
         if not (is_running and members in heard and view and view.session == self._session and not view.fenced):

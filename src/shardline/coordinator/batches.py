@@ -8,7 +8,7 @@ from typing import TypeVar
 import msgspec
 
 from shardline.limits import MESSAGE_BYTES_MAX
-from shardline.protocol.coordinator_api import GetUploadAssignment, HostStatus, PutTrace, Watched
+from shardline.protocol.coordinator_api import GetUploadAssignment, HostStatus, PutTrace
 from shardline.protocol.group_api import Batched
 from shardline.protocol.messages import Failure, Message, as_shardline_error
 from shardline.protocol.restore_api import Progress
@@ -77,14 +77,4 @@ def _as_many_as_fit(replies: list[Message]) -> Batched:
         batched.replies.append(reply if isinstance(reply, Failure) else encoded)
         if (size := size + len(encoded)) > _REPLY_BYTES:
             break
-    return batched
-
-
-def with_one_view(answers: list[Watched]) -> Batched:
-    batched = Batched([])
-    for watched in answers:
-        view, watched.view = watched.view, None
-        if view and not batched.view:
-            batched.view, batched.view_id = _encode(view), (view.session, view.version)
-        batched.replies.append(_encode(watched))
     return batched

@@ -28,6 +28,7 @@ from shardline.protocol import coordinator_api as api
 from shardline.protocol import election_api, operator_api
 from shardline.protocol.group_api import FindCombiner, first_in
 from shardline.protocol.messages import Done, Message
+from shardline.protocol.summaries import Summary, Watches
 from shardline.rpc.client import Client
 from shardline.rpc.metrics import Metric
 from shardline.runtime import clock
@@ -106,7 +107,7 @@ class Leader:
             raise UnavailableError("this coordinator is not leading yet")
         # A running launch needs neither the catalog nor a node to hold its snapshots.
         is_for_a_job = isinstance(
-            first_in(request), api.HostStatus | api.Watch | api.GetUploadAssignment | FindCombiner
+            first_in(request), api.HostStatus | api.Watch | api.GetUploadAssignment | FindCombiner | Watches | Summary
         )
         if self._leadership.is_cut_off and not (is_for_a_job or isinstance(request, election_api.NodeHeartbeat)):
             raise UnavailableError("the leader does not reach the catalog")

@@ -59,10 +59,6 @@ class Batch(Message):
 class Batched(Message):
     replies: list[bytes | Failure]
     """In the order of the requests. If they are large there may be fewer, and the rest must be asked for again."""
-    view: bytes = b""
-    """It stands for the `view` of each `Watched`, unless that host has it already."""
-    view_id: tuple[int, int] = (0, 0)
-    """Its session and version."""
 
 
 def first_in(request: Message) -> Message:

@@ -35,6 +35,7 @@ from shardline.protocol import (
     peer_api,
     query_api,
     restore_api,
+    summaries,
 )
 from shardline.protocol.election_api import Heard, Heartbeat, Relay, Relayed, ThisStore, WhichStore
 from shardline.protocol.messages import Continue, Failure, Message, Payload, Proceed, Queued, Received
@@ -64,6 +65,7 @@ _COMPARE_SECONDS = 0.5
 _ROLES = {
     coordinator_api.__name__: "coordinator",
     group_api.__name__: "coordinator",
+    summaries.__name__: "coordinator",
     combiner_api.__name__: "agent",
     restore_api.__name__: "coordinator",
     query_api.__name__: "coordinator",

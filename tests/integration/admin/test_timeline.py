@@ -27,6 +27,7 @@ from shardline.format.manifest import Index, Manifest, Root, unpack_manifest
 from shardline.format.records import Attempt, Checkpoint, SaveId
 from shardline.format.timeline import STATS, HostTrace, NodeLane, Phase, Span, Timeline, pack_timeline, unpack_timeline
 from shardline.protocol.coordinator_api import HostSave, LaunchId, OperationId, SlowHost, UploadGrant, UploadResult
+from shardline.protocol.summaries import AlikeSaves
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.manifests import list_tensors, look_at
 
@@ -43,18 +44,18 @@ def told(ranks: list[int], is_whole: bool = True, has_uploaded: bool = False) ->
 def test_a_save_in_flight_names_the_hosts_that_it_waits_for() -> None:
     (membership := Membership()).hosts = dict(enumerate("aabbcc"))
     barrier = SaveBarrier(ATTEMPT, 6, membership, 100, 600)
-    barrier.add(told([0, 1]), 1, 100)
-    barrier.add(told([2], is_whole=False), 2, 101)
+    barrier.add(AlikeSaves.of([(1, told([0, 1]))]), 100)
+    barrier.add(AlikeSaves.of([(2, told([2], is_whole=False))]), 101)
     save = LeaderSave(barrier)
     assert save.slowest_hosts(103) == [
         SlowHost("b", "rank 3", "copying", 3),
         SlowHost("c", "ranks 4, 5", "no word yet", 3),
     ]
-    barrier.add(told([2, 3]), 2, 104)
-    barrier.add(told([4, 5]), 3, 104)
+    barrier.add(AlikeSaves.of([(2, told([2, 3]))]), 104)
+    barrier.add(AlikeSaves.of([(3, told([4, 5]))]), 104)
     save.upload, save.upload_began = UPLOAD, 105
-    barrier.add(told([0, 1], has_uploaded=True), 1, 106)
-    barrier.add(told([4, 5], has_uploaded=True), 3, 106)
+    barrier.add(AlikeSaves.of([(1, told([0, 1], has_uploaded=True))]), 106)
+    barrier.add(AlikeSaves.of([(3, told([4, 5], has_uploaded=True))]), 106)
     assert save.slowest_hosts(107) == [SlowHost("b", "ranks 2, 3", "uploading", 2)]
     membership.hosts = {rank: str(rank) for rank in range(99)}
     assert len(LeaderSave(SaveBarrier(ATTEMPT, 99, membership, 0, 600)).slowest_hosts(1)) == 8

@@ -48,6 +48,7 @@ from shardline.protocol.messages import Done, Message, Payload
 from shardline.protocol.node_api import Fragment, GetRecords, Inspect, PutFragment
 from shardline.protocol.operator_api import AwaitRescue
 from shardline.protocol.peer_api import BeginMirror, GetBlocks, IsWarm, Partition, PutMirror, Segments
+from shardline.protocol.summaries import AlikeSaves
 from shardline.rpc import server
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.connection import Connection
@@ -330,7 +331,7 @@ def hostile_tell(run: str, layout: bytes) -> api.HostStatus:
     attempt, size = Attempt(1, 0), int(sizes_of(LAYOUT.boxes).sum())
     host_trace = HostTrace("host", [0], 1.0, [Span("uploading", 0.0, 1.0)], True, size, "", b"")
     save = api.HostSave(attempt, [0], 5.0, 0, [()], b"digest", host_trace=host_trace)
-    (gathering := SaveBarrier(attempt, 1, Membership(), 0, 0)).add(save, 0, 0)
+    (gathering := SaveBarrier(attempt, 1, Membership(), 0, 0)).add(AlikeSaves.of([(0, save)]), 0)
     upload = api.UploadGrant(attempt, 1, gathering.plan_digest())
     save.report = api.UploadResult(upload, [Segment(1, size, 4, 2)], bytes(8 * len(BOXES)), "127.0.0.1:1")
     refusal, member = SaveOutcome(Attempt(2, 0), "failed", "why"), api.LaunchMember(1, 0, 1, False, 1)

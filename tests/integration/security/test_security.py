@@ -46,7 +46,7 @@ FOR_JOBS = {
         "HostStatus", "Watch", "GetUploadAssignment", "Demand", "GetPages", "Locate", "ListSteps", "Find",
         "ListCheckpoints", "WhichStore", "PutTrace", "GetTrace", "Describe", "GetManifestHeader", "GetOwners",
         "Heartbeat", "Relay", "Progress", "AwaitRescue", "ListHeld", "KeepStep", "StartFrom", "Batch", "FindCombiner",
-        "CheckImport",
+        "CheckImport", "Watches", "Summary",
         # A job with an archive copies its own checkpoints.
         "GetHistory", "LocateManifest", "OpenCopy", "CommitCopy", "NoteCopy",
         "AskEarlier", "BeginRound", "FollowRound", "NoteOffer", "ReportArchive", "ReportEarlier", "TakeShare",

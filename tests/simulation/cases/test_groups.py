@@ -6,14 +6,19 @@ from dataclasses import replace
 
 import pytest
 
-from shardline.protocol.coordinator_api import HostStatus, Watch
+from shardline.coordinator.launch.mirroring import Mirroring
+from shardline.coordinator.launch.parts import Parts
+from shardline.limits import SILENT_MIRROR_SECONDS
+from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.group_api import Batch
+from shardline.protocol.summaries import Summary, Watches
 from simulation.cases.test_outages import change_leader, cut_off, step_of, warnings_of
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes, start
 from simulation.cluster import Shape
 from simulation.faults import among
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
+from simulation.snapshot_checks import launches_on
 from simulation.stories import MODEL
 
 SHAPE = Shape(domains=3, hosts=12, group_ranks=4)
@@ -62,6 +67,10 @@ def batch_sizes(cluster, kind, sizes):
     def note(sender, target, message):
         if isinstance(message, Batch) and isinstance(message.requests[0], kind):
             sizes.append(len(message.requests))
+        elif isinstance(message, Watches) and kind is Watches:
+            sizes.extend(len(each.agents) for each in message.kinds)
+        elif isinstance(message, Summary) and kind is Summary:
+            sizes.extend(len(each.agents) for each in message.saves)
 
     return among(cluster.taps, note)
 
@@ -69,9 +78,37 @@ def batch_sizes(cluster, kind, sizes):
 def test_a_group_at_rest_watches_in_one_batch():
     async def script(cluster, history):
         await hold_a_snapshot(cluster, history)
-        with batch_sizes(cluster, Watch, sizes := []):
+        with batch_sizes(cluster, Watches, sizes := []):
             await asyncio.sleep(10)
         assert set(sizes) == {4}
+
+    play(script, SHAPE)
+
+
+def test_the_leader_looks_at_no_single_host_for_a_snapshot_that_goes_well(monkeypatch):
+    async def script(cluster, history):
+        job = await hold_a_snapshot(cluster, history, *[Action("snapshot", after_seconds=5)] * 2)
+        await asyncio.sleep(1)
+        monkeypatch.setattr(Parts, "_sort", lambda _: looks.append("a part"))
+        monkeypatch.setattr(Mirroring, "_transfer", lambda *_: looks.append("a transfer"))
+        with batch_sizes(cluster, Summary, sizes := []), batch_sizes(cluster, HostStatus, looks):
+            assert (await outcomes(job, 4))[-2:] == ["held", "held"]
+        assert not looks and set(sizes) == {4}
+
+    looks = []
+    play(script, SHAPE)
+
+
+def test_the_leader_names_a_silent_host_of_a_group_as_soon_as_it_would_alone():
+    async def script(cluster, history):
+        await hold_a_snapshot(cluster, history)
+        victim = min(set(cluster.hosts).difference(await callers(cluster)))
+        cluster.power_off(victim)
+        await asyncio.sleep(SILENT_MIRROR_SECONDS + 4)
+        said = {
+            launch.view.held_back for host in set(cluster.hosts) - {victim} for launch in launches_on(cluster, host)
+        }
+        assert said == {f"Snapshots are held back, since host {victim!r} does not answer."}
 
     play(script, SHAPE)
 

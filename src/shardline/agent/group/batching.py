@@ -1,17 +1,19 @@
 """Asks the coordinator what several hosts want to know, in as few bytes as that takes."""
 
+from collections.abc import Sequence
 from itertools import accumulate
 
 import msgspec
 import numpy as np
 
+from shardline.agent.group import merging
 from shardline.errors import ShardlineError
 from shardline.format.manifest import rows_with
 from shardline.format.records import SaveId
 from shardline.limits import BATCH_REQUESTS_MAX, MIB
 from shardline.plan.restore.fetches import RunSet
 from shardline.protocol.combiner_api import Passed
-from shardline.protocol.coordinator_api import Watch
+from shardline.protocol.coordinator_api import HostStatus, Watch
 from shardline.protocol.group_api import Batch, Batched, Carried
 from shardline.protocol.messages import Failure
 from shardline.protocol.restore_api import GetPages, Locate, Pages, Placements
@@ -32,12 +34,21 @@ async def ask_together(leader: LeaderClient, requests: list[Carried], held_secon
     left, answers = dict(zip(keys, requests, strict=True)), dict[bytes, Passed]()
     while left:
         chosen = _first_few(list(left))
-        batched = await leader.call(Batch([left[key] for key in chosen]), Batched, held_seconds)
-        for key, reply in zip(chosen, batched.replies, strict=False):
-            request = left.pop(key)
-            has_view = isinstance(request, Watch) and (request.session, request.version) == batched.view_id
-            answers[key] = Passed(reply, b"" if has_view else batched.view)
+        for key, answer in zip(chosen, await _ask(leader, [left[key] for key in chosen], held_seconds), strict=False):
+            if answer:
+                answers[key] = answer
+                del left[key]
     return [answers[key] for key in keys]
+
+
+async def _ask(leader: LeaderClient, requests: list[Carried], held_seconds: float) -> Sequence[Passed | None]:
+    """Answer at least one."""
+    if watches := [each for each in requests if isinstance(each, Watch)]:
+        return await merging.watch(leader, watches, held_seconds)
+    statuses = [each for each in requests if isinstance(each, HostStatus)]
+    if statuses and any(answers := await merging.summarise(leader, statuses)):
+        return answers
+    return list(map(Passed, (await leader.call(Batch(requests), Batched, held_seconds)).replies))
 
 
 def _first_few(encoded: list[bytes]) -> list[bytes]:

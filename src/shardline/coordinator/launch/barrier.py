@@ -1,28 +1,20 @@
 """Which ranks have staged one save, which agents hold its parts, and what they have uploaded. It does no I/O."""
 
-import hashlib
 from collections import defaultdict
-from collections.abc import Iterable, Sequence, Set
-from dataclasses import dataclass, field
-from typing import NamedTuple
+from collections.abc import Iterable, Mapping, Sequence, Set
+from itertools import repeat
+from operator import itemgetter
 
 import msgspec
 
 from shardline.coordinator.launch.membership import Membership
+from shardline.coordinator.launch.parts import Part, PartHolder, Parts, holder_of
 from shardline.coordinator.status.traces import TraceBuilder
 from shardline.format.records import Attempt, ResumePoint, SaveOutcome
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_absent, name_ranks
-from shardline.protocol.coordinator_api import (
-    Fingerprints,
-    HostSave,
-    PartFailure,
-    SlowHost,
-    Tally,
-    UploadGrant,
-    UploadResult,
-    Withdrawal,
-)
+from shardline.protocol.coordinator_api import PartFailure, SlowHost, UploadGrant, UploadResult, Withdrawal
+from shardline.protocol.summaries import AlikeSaves
 
 _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
@@ -32,48 +24,12 @@ _SLOW_HOSTS_MAX = 8
 DROPPED = "An earlier leader let its hosts drop it."
 
 
-class PartHolder(NamedTuple):
-    agent: int
-    is_mirror: bool
-    mirrored_rank: int = 0
-    """The first of the part's. With uneven racks an agent has several mirrors, and each can fail by itself."""
-
-
-@dataclass(slots=True)
-class Part:
-    """What the ranks of one host have staged."""
-
-    ranks: list[int]
-    holders: set[PartHolder] = field(default_factory=set)
-    reports: dict[PartHolder, UploadResult] = field(default_factory=dict)
-    """Each holder's last. A partner keeps repeating that of an earlier upload, which must not hide the owner's."""
-    fingerprints: Fingerprints | Tally | None = None
-    sealed_for: dict[PartHolder, bytes] = field(default_factory=dict)
-    seals: dict[PartHolder, int] = field(default_factory=dict)
-    lacks_files: bool = False
-    """Whether its own host has last said that it is not in the memory folder."""
-    failed_partners: dict[int, list[str]] = field(default_factory=dict)
-    """By agent, the addresses to which it could not mirror the part."""
-
-    @property
-    def owners(self) -> list[int]:
-        """The agents of the part's own host. There are several if one has replaced another."""
-        return [each.agent for each in self.holders if not each.is_mirror]
-
-    def report_of(self, upload: UploadGrant | None) -> UploadResult | None:
-        for report in self.reports.values():
-            if report.upload == upload:
-                return report
-        return None
-
-
 class SaveBarrier:
     def __init__(self, attempt: Attempt, world_size: int, membership: Membership, now: float, seconds_left: float):
         self.attempt = attempt
         self.began = now
         self.deadline = now + seconds_left
-        self.parts: dict[bytes, Part] = {}
-        """By the digest of the host's layout, which names a part whichever agent holds it."""
+        self.parts = Parts()
         self.failures: dict[PartHolder, PartFailure] = {}
         self.sequences: dict[int, int] = {}
         """For the first rank of each host, how many saves and snapshots it had begun, this one included."""
@@ -94,87 +50,52 @@ class SaveBarrier:
         self._restored_until: float | None = None
         self._unequal_until: float | None = None
         self._staged: set[int] = set()
-        self._passed_by: HostSave | None = None
-        """A later call that has ended already, of ranks that have not staged this one."""
+        self._passed_by: tuple[Attempt, set[int]] | None = None
+        """A later call that has ended already, and its ranks that have not staged this one."""
         self._withdrawals: dict[Withdrawal, list[int]] = {}
         """With the ranks of the first host that has reported each."""
         self._previous: set[Attempt | None] = set()
-        self._part_of: dict[int, bytes] = {}
-        self._plan_digest: bytes | None = None
-        self._layout_digests: list[bytes] = []
-        self._changed: set[bytes] = set()
-        self._parts_of = defaultdict[int, set[bytes]](set)
-        """By agent. Some may have been replaced since."""
-        self._partners: set[int] = set()
-        """The agents that hold a mirror."""
-        self._unowned: set[bytes] = set()
-        self._unmirrored: set[bytes] = set()
-        """The parts that have no holder on their own host, and those that have none on another."""
-        self._unreported: tuple[UploadGrant, dict[bytes, Part]] | None = None
-        """The last answer of `unreported`, which `add` keeps up to date."""
         self._is_known_sound = False
         """Whether each part was found to have an able holder, and no part or failure is new since. All readers ask."""
 
     def host_of(self, rank: int) -> str | None:
         return self._membership.hosts.get(rank)
 
-    def add(self, save: HostSave, agent: int, now: float) -> None:
+    def add(self, told: AlikeSaves, now: float) -> None:
+        save = told.save
         self.deadline = now + save.seconds_left if save.renews else min(self.deadline, now + save.seconds_left)
-        if save.host_trace:
-            self.trace_builder.add(save.host_trace, now)
-        self._staged.update(save.ranks)
-        self.sequences[save.ranks[0]] = save.sequence
+        for host_trace in told.host_traces:
+            self.trace_builder.add(host_trace, now)
+        self._staged.update(*told.ranks)
+        self.sequences.update(zip(map(itemgetter(0), told.ranks), repeat(save.sequence)))
         self._all_sequences.add(save.sequence)
         self.has_latecomers |= save.latecomers > 0
         self.stall_seconds = max(self.stall_seconds, save.stall_seconds)
         self.resumed.update(save.resumed)
         self._previous.update(save.previous)
         if save.withdrawal:
-            self._withdrawals.setdefault(save.withdrawal, save.ranks)
-        if save.latecomers < len(save.ranks):
+            self._withdrawals.setdefault(save.withdrawal, told.ranks[0])
+        if any(save.latecomers < len(each) for each in told.ranks):
             self._late_until = None
-        holder = PartHolder(agent, save.is_mirror, save.ranks[0] if save.is_mirror else 0)
-        if save.failure and save.failure != self.failures.get(holder):
-            self.failures[holder], self._is_known_sound = save.failure, False
-        if save.layout_digest is not None and (part := self._part(save.layout_digest, save.ranks)):
-            part.holders.add(holder)
-            self._changed.add(save.layout_digest)
-            self._parts_of[agent].add(save.layout_digest)
-            if save.is_mirror:
-                self._partners.add(agent)
-            (self._unmirrored if save.is_mirror else self._unowned).discard(save.layout_digest)
-            part.fingerprints, part.sealed_for[holder] = save.fingerprints, save.sealed_for
-            part.seals[holder] = save.seal
-            if save.disk or holder in self.disk_uses:
+        holders = map(holder_of, told.agents, told.ranks, repeat(save.is_mirror))
+        for holder in holders if save.failure or save.disk or self.disk_uses else ():
+            if save.failure and save.failure != self.failures.get(holder):
+                self.failures[holder], self._is_known_sound = save.failure, False
+            if told.layout_digests and (save.disk or holder in self.disk_uses):
                 self.disk_uses[holder] = save.disk
                 self.disk_use |= save.disk
-            if save.sealed_for and not save.is_mirror:
-                part.lacks_files = save.lacks_files
-            if save.failed_partners:
-                part.failed_partners[agent] = save.failed_partners
-            if save.report:
-                part.reports[holder] = save.report
-                if self._unreported and self._unreported[0] == save.report.upload:
-                    self._unreported[1].pop(save.layout_digest, None)
-                else:  # it may have taken the place of one that counted
-                    self._unreported = None
+        if told.layout_digests and self.parts.add(told):
+            self._is_known_sound = False
 
-    def note_other_call(self, other: HostSave) -> None:
+    def note_other_call(self, other: AlikeSaves) -> None:
         """Learn from an attempt that has ended. While this save takes a rank's last arena, all later ones end so."""
-        mine, theirs = self.attempt, other.attempt
-        if other.is_mirror or theirs.restores != mine.restores or self._staged.issuperset(other.ranks):
+        mine, theirs = self.attempt, other.save.attempt
+        if other.save.is_mirror or theirs.restores != mine.restores:
             return
         is_further = (theirs.generation, theirs.step) > (mine.generation, mine.step)
-        if is_further and other.sequence > max(self._all_sequences, default=other.sequence):
-            self._passed_by = other
-
-    def note_all_changed(self) -> None:
-        self._changed.update(self.parts)
-
-    def take_changed(self) -> Set[bytes]:
-        """Return the parts whose holders may have changed since the last call."""
-        changed, self._changed = self._changed, set()
-        return self.parts.keys() if self.failures else changed
+        is_later = is_further and other.save.sequence > max(self._all_sequences, default=other.save.sequence)
+        if is_later and (ahead := set().union(*other.ranks) - self._staged):
+            self._passed_by = theirs, ahead
 
     def note_release(self, agent: int) -> None:
         outcome = SaveOutcome(self.attempt, "failed", DROPPED)
@@ -185,12 +106,12 @@ class SaveBarrier:
     @property
     def is_complete(self) -> bool:
         """Whether every rank is in a part."""
-        return len(self._part_of) == self._world_size
+        return len(self.parts.by_rank) == self._world_size
 
     @property
     def is_owned(self) -> bool:
         """Whether each part's own host has told this leader of it. A new leader may hear of a mirror first."""
-        return not self._unowned
+        return not self.parts.unowned
 
     @property
     def failure(self) -> SaveOutcome | None:
@@ -215,37 +136,23 @@ class SaveBarrier:
         )
 
     def layout_digests(self) -> list[bytes]:
-        self._layout_digests = self._layout_digests or sorted(self.parts, key=lambda each: min(self.parts[each].ranks))
-        return self._layout_digests
+        return self.parts.in_order()
 
     def plan_digest(self) -> bytes:
-        self._plan_digest = (
-            self._plan_digest or hashlib.blake2b(b"".join(self.layout_digests()), digest_size=16).digest()
-        )
-        return self._plan_digest
+        return self.parts.plan_digest()
 
-    def unreported(self, upload: UploadGrant | None) -> dict[bytes, Part]:
+    def unreported(self, upload: UploadGrant | None) -> Mapping[bytes, Part]:
         """The parts that have not reported this upload.
 
         With None, all parts: a new leader may still need their layouts.
         """
-        if upload is None:
-            return self.parts
-        if not (self._unreported and self._unreported[0] == upload):
-            self._unreported = upload, {each: part for each, part in self.parts.items() if not part.report_of(upload)}
-        return self._unreported[1]
+        return self.parts.unreported(upload) if upload else self.parts
 
     def reports(self, upload: UploadGrant) -> list[UploadResult] | None:
         """In the order of `layout_digests`, once every part has been uploaded."""
         if self.unreported(upload):
             return None
         return [report for digest in self.layout_digests() if (report := self.parts[digest].report_of(upload))]
-
-    def forget_tallied_reports(self) -> None:
-        """Their parts count as not uploaded until their holders have sent the fingerprints."""
-        self._unreported = None
-        for part in self.parts.values():
-            part.reports = {holder: report for holder, report in part.reports.items() if not report.tally}
 
     def able_holders(self, part: Part, upload: UploadGrant | None = None) -> list[PartHolder]:
         """The holders whose copy is sound, and who have not already failed at this upload."""
@@ -254,9 +161,15 @@ class SaveBarrier:
 
     def is_sealed(self, with_mirrors: bool) -> bool:
         """Whether every part has a sealed copy. A host mirrors only what it has sealed, so a mirror speaks for both."""
-        if with_mirrors and self._unmirrored:
-            return False
-        return all(map(self.has_mirror if with_mirrors else self._sealed_holders, self.parts.values()))
+        if with_mirrors:
+            return not (self.parts.unmirrored or self.lacking_mirrors())
+        return all(map(self._sealed_holders, self.parts.values()))
+
+    def lacking_mirrors(self) -> set[bytes]:
+        """The parts of which `has_mirror` is false. None needs a look unless a holder has failed or is out of date."""
+        if self.failures or self.parts.mirrored_for - {self.plan_digest()}:
+            return {digest for digest, part in self.parts.items() if not self.has_mirror(part)}
+        return self.parts.unowned | self.parts.unmirrored
 
     def has_mirror(self, part: Part) -> bool:
         """An agent that has replaced a dead one holds the same arenas, so two holders need not be two copies."""
@@ -270,8 +183,8 @@ class SaveBarrier:
 
     def lacks_a_partner(self) -> bool:
         """Whether some part has no sound mirror with an agent that still speaks for its host."""
-        if not (self._membership.replaced_among(self._partners) or self.failures):
-            return bool(self._unmirrored)
+        if not (self._membership.replaced_among(self.parts.partners) or self.failures):
+            return bool(self.parts.unmirrored)
         return not all(map(self.has_a_partner, self.parts.values()))
 
     def has_a_partner(self, part: Part) -> bool:
@@ -291,7 +204,7 @@ class SaveBarrier:
         reports a failure.
         """
         is_unheard = not self.is_complete and self.seconds_awaited(now) > seconds
-        silent = set(range(self._world_size)) - self._part_of.keys() if is_unheard else set()
+        silent = set(range(self._world_size)) - self.parts.by_rank.keys() if is_unheard else set()
         agents = self.silent_agents(now, seconds)
         for part in self.in_doubt(agents, upload).values():
             if all(each.agent in agents for each in self.able_holders(part, upload)):
@@ -299,12 +212,12 @@ class SaveBarrier:
         return silent
 
     def silent_agents(self, now: float, seconds: float) -> set[int]:
-        return self._membership.silent_among(self._parts_of, now, seconds)
+        return self._membership.silent_among(self.parts.agents, now, seconds)
 
     def in_doubt(self, agents: Set[int], upload: UploadGrant | None) -> dict[bytes, Part]:
         """The `unreported` parts that these agents or a failed one hold, or that their own host has not told of."""
         unreported, holders = self.unreported(upload), agents | {each.agent for each in self.failures}
-        digests = self._unowned.union(*(self._parts_of.get(each, ()) for each in holders))
+        digests = self.parts.unowned | self.parts.held_by(holders)
         return {each: unreported[each] for each in digests if each in unreported}
 
     def why_part_failed(self, upload: UploadGrant | None) -> SaveOutcome | None:
@@ -349,8 +262,8 @@ class SaveBarrier:
         for other in others:
             if ahead := self._ranks_gone_on_to(other):
                 return self._left_behind(ahead, other.attempt)
-        if self._passed_by and (ahead := set(self._passed_by.ranks) - self._staged):
-            return self._left_behind(ahead, self._passed_by.attempt)
+        if self._passed_by and (ahead := self._passed_by[1] - self._staged):
+            return self._left_behind(ahead, self._passed_by[0])
         return None
 
     def _left_behind(self, ahead: Set[int], later: Attempt) -> SaveOutcome:
@@ -390,22 +303,6 @@ class SaveBarrier:
             return SlowHost(name, name_ranks(ranks - self._staged or ranks), doing, seconds)
 
         return [describe(*host) for host in list(hosts.items())[:_SLOW_HOSTS_MAX]]
-
-    def _part(self, digest: bytes, ranks: list[int]) -> Part | None:
-        """A restarted agent finds its workers one by one, so a part replaces any that has only some of its ranks."""
-        if digest not in self.parts:
-            others = {self._part_of[rank] for rank in ranks if rank in self._part_of}
-            if all(set(self.parts[other].ranks) < set(ranks) for other in others):
-                for other in others:
-                    del self.parts[other]
-                    self.note_all_changed()  # their seals are for another plan now
-                for lacking in self._unowned, self._unmirrored:
-                    lacking.difference_update(others)
-                    lacking.add(digest)
-                self._layout_digests, self._unreported, self._is_known_sound = [], None, False
-                self.parts[digest], self._plan_digest = Part(ranks), None
-                self._part_of.update(dict.fromkeys(ranks, digest))
-        return self.parts.get(digest)
 
     def _is_left_out_by(self, absent: Iterable[int]) -> bool:
         """Whether it is proven that one of these ranks has not made the call. Only then is the program at fault."""
@@ -455,7 +352,7 @@ class SaveBarrier:
         if (theirs.generation, theirs.step) > (mine.generation, mine.step) and not self._staged <= other._staged:
             # Each save waits for ranks that are in the other, so the ranks have not made the same calls. A mirror
             # proves no such thing, since the ranks' own host may not yet have reported its save to a new leader.
-            is_mirrored = any(each.is_mirror for part in other.parts.values() for each in part.holders)
+            is_mirrored = len(other.parts.unmirrored) < len(other.parts)
             is_unproven = other.is_complete or (is_mirrored and not mine.is_snapshot)
             return set() if is_unproven else other._staged - self._staged
         # An agent reports all its saves at once. So once a later save is complete, no report of this one is still due.
@@ -466,5 +363,5 @@ class SaveBarrier:
 
     def _awaited(self, upload: UploadGrant | None) -> set[int]:
         if upload is None:
-            return set(range(self._world_size)) - self._part_of.keys()
+            return set(range(self._world_size)) - self.parts.by_rank.keys()
         return {rank for part in self.unreported(upload).values() for rank in part.ranks}

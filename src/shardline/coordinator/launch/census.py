@@ -21,8 +21,9 @@ from shardline.errors import AuthenticationError, ShardlineError
 from shardline.format.records import Launch
 from shardline.limits import CONTROL_SECONDS, FALLBACK_SECONDS, LOST_HOST_SECONDS, WORKER_HEARTBEAT_SECONDS
 from shardline.protocol.census import Holding
-from shardline.protocol.coordinator_api import LaunchId, Watch
+from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.peer_api import AskHolding, Told
+from shardline.protocol.summaries import AlikeWatches
 from shardline.rpc.auth.tokens import roster_token
 from shardline.rpc.client import Client
 from shardline.runtime import clock
@@ -66,13 +67,13 @@ class Census:
         self.summons, self._summoned_at = self.summons + 1, clock.now()
         self._wake()
 
-    def hear(self, watches: Iterable[Watch], session: int) -> None:
-        for watch in watches:
-            if watch.holding and watch.session == session:
-                self._called[watch.agent] = watch.last_answered_at, watch.holding
+    def hear(self, watches: Iterable[AlikeWatches], session: int) -> None:
+        for each in watches:
+            for agent, holding in each.holdings.items() if each.watch.session == session else ():
+                self._called[agent] = each.watch.last_answered_at, holding
                 self._wake()
-            if self.silences:
-                self._end_silence(self._membership.ranks_of(watch.agent))
+            for agent in each.agents if self.silences else ():
+                self._end_silence(self._membership.ranks_of(agent))
 
     def answers(self, since: float, now: float) -> list[Holding]:
         """Those that were given after that time, by hosts that have not fallen silent since."""

@@ -74,6 +74,11 @@ class Ledger:
     def is_open(self, save: LeaderSave) -> bool:
         return self.opened() is save
 
+    def milestones(self) -> set[tuple[Attempt, bool, bool]]:
+        """The saves that all ranks have staged, and whether some part still lacks a mirror and an upload."""
+        whole = (each for each in self.live.values() if each.barrier.is_complete)
+        return {(s.attempt, bool(s.barrier.parts.unmirrored), bool(s.barrier.unreported(s.upload))) for s in whole}
+
     def in_flight(self) -> list[LeaderSave]:
         """The saves, and the snapshot that is open in the catalog, if there is one."""
         opened = self.opened()

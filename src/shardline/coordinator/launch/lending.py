@@ -9,10 +9,10 @@ import hashlib
 import math
 from collections.abc import Sequence, Set
 
-from shardline.coordinator.launch.barrier import PartHolder
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
 from shardline.coordinator.launch.mirroring import Mirroring
+from shardline.coordinator.launch.parts import PartHolder
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave
 from shardline.coordinator.records import rules

@@ -9,9 +9,8 @@ While no new snapshot needs the links, the newest held one gets back the mirrors
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from itertools import count
 from typing import NamedTuple
 
 from shardline.coordinator.launch.membership import Membership
@@ -21,6 +20,7 @@ from shardline.coordinator.launch.snapshots import has_lost_a_mirror
 from shardline.format.records import Attempt
 from shardline.limits import LOST_HOST_SECONDS, SILENT_MIRROR_SECONDS
 from shardline.plan.partners import choose_partners, crowded_rack
+from shardline.plan.save import UploadAssignment
 from shardline.protocol.coordinator_api import SnapshotOutcome
 
 _HOSTS_FOR_A_MAJORITY = 4
@@ -37,10 +37,16 @@ class _Host(NamedTuple):
 class _Ring:
     """Each host's partners. It serves all snapshots until a part or an agent changes."""
 
-    def __init__(self, key: object, hosts: list[_Host], racks: list[str]) -> None:
+    def __init__(self, key: object, digests: list[bytes], hosts: list[_Host], racks: list[str]) -> None:
         self.key, self.hosts = key, hosts
+        self.places = {digest: place for place, digest in enumerate(digests)}
         self.partners = [[hosts[at] for at in chosen] for chosen in choose_partners(racks)]
         self.addresses = {host.agent: _addresses(its) for host, its in zip(hosts, self.partners, strict=True)}
+        self.awkward = {each for each, its in zip(digests, self.partners, strict=True) if not (its and its[0].address)}
+        """The parts that cannot go to their first partner."""
+
+    def sender_of(self, digest: bytes) -> _Host:
+        return self.hosts[self.places[digest]]
 
 
 @dataclass(eq=False, slots=True)
@@ -54,15 +60,16 @@ class _Transfer:
     partners: list[_Host]
     """The one that it is going to, and those that are left to try."""
     began: float
+    done: Mapping[bytes, float]
+    """When each part of the snapshot arrived."""
     passed_over: dict[str, str] = field(default_factory=dict)
     """By name, the partners that it has left, and what went wrong at each."""
     is_late: bool = False
     """Whether it has fallen behind, and has no other partner to go to or no reason to."""
-    done_at: float = math.inf
 
     @property
     def is_done(self) -> bool:
-        return self.done_at < math.inf
+        return self.digest in self.done
 
     def pass_over(self, trouble: str, now: float) -> None:
         left, *self.partners = self.partners
@@ -87,14 +94,15 @@ class Mirroring:
         """The snapshot whose outcome waits for the transfers."""
         self._late_senders: set[_Host] = set()
         """Those that the last snapshot has shown to be slow themselves. Another partner would not help them."""
-        self._ring = _Ring(None, [], [])
-        self._transfers: list[_Transfer] = []
+        self._ring = _Ring(None, [], [], [])
         self._by_part: dict[bytes, _Transfer] = {}
-        self._done: set[_Transfer] = set()
+        """Only the transfers that a rule has had to look at."""
+        self._done: dict[bytes, float] = {}
+        self._lacking: set[bytes] = set()
         self._troubled: set[_Transfer] = set()
-        """Those that are late, have left a partner or have none. A round looks at these, and at parts with news."""
+        """Those that are late, have left a partner or have none. A round looks only at these."""
         self._began = 0.0
-        self._has_sizes = False
+        self._shares: Mapping[bytes, UploadAssignment] = {}
         self._pace: Pace | None = None
         self._usual_pace: Pace | None = None
         """That of the last snapshot in which no mirror was late."""
@@ -142,7 +150,7 @@ class Mirroring:
         turned = {
             each.sender.agent: _addresses(each.partners) for each in _in_order(self._troubled) if each.passed_over
         }
-        self.partners = (self._ring.addresses | turned if turned else self._ring.addresses) if self._transfers else {}
+        self.partners = (self._ring.addresses | turned if turned else self._ring.addresses) if self._followed else {}
         self.attempt = self._followed
         for held in () if self._followed else (each for each in snapshots if each.sequence == self.newest_held):
             if partners := self._partners_anew(held, now):
@@ -180,7 +188,7 @@ class Mirroring:
             is_stuck = bool(barrier.silent_ranks(now, SILENT_MIRROR_SECONDS))
         elif is_stuck := snapshot.attempt == self._followed:
             replaced = membership.replaced_among(senders := self._ring.addresses)
-            doubted = self._transfers if replaced else self._troubled
+            doubted = self._transfers() if replaced else self._troubled
             hopeless = [each for each in doubted if not each.partners or each.sender.agent in replaced]
             silent = membership.silent_among(senders, now, SILENT_MIRROR_SECONDS)
             is_stuck = bool(silent) or not all(each.is_done for each in hopeless)
@@ -189,56 +197,69 @@ class Mirroring:
 
     def _arrange(self, snapshot: LeaderSave, now: float) -> None:
         membership, digests = self._membership, snapshot.barrier.layout_digests()
-        parts = [snapshot.barrier.parts[each] for each in digests]
-        agents = [self._last_heard_of(part.owners, now) for part in parts]
+        parts = snapshot.barrier.parts
+        owners = parts.only_owners() or {each: self._last_heard_of(part.owners, now) for each, part in parts.items()}
+        agents = list(map(owners.__getitem__, digests))
         if (key := (digests, agents, addresses := list(map(membership.address, agents)))) != self._ring.key:
-            hosts = map(_Host, [membership.hosts.get(part.ranks[0], "") for part in parts], agents, addresses)
-            self._ring = _Ring(key, list(hosts), [membership.rack_of(part.ranks) for part in parts])
+            ranks = list(map(parts.ranks.__getitem__, digests))
+            hosts = map(_Host, [membership.hosts.get(each[0], "") for each in ranks], agents, addresses)
+            self._ring = _Ring(key, digests, list(hosts), list(map(membership.rack_of, ranks)))
 
     def _begin(self, snapshot: LeaderSave, now: float) -> None:
         self._followed, self._began, self._pace = snapshot.attempt, now, None
-        snapshot.barrier.note_all_changed()
         self._arrange(snapshot, now)
-        digests = snapshot.barrier.layout_digests()
-        shares = snapshot.plan.assignments if snapshot.plan else {}
-        self._has_sizes = bool(shares)
-        self._transfers = [
-            _Transfer(place, digest, shares[digest].size if digest in shares else 0, host, partners, now)
-            for place, digest, host, partners in zip(count(), digests, self._ring.hosts, self._ring.partners)
-        ]
-        self._by_part = dict(zip(digests, self._transfers, strict=True))
-        self._troubled = {each for each in self._transfers if not each.partners}
+        self._shares, self._lacking = snapshot.plan.assignments if snapshot.plan else {}, set(self._ring.places)
+        self._troubled = {each for each in map(self._transfer, self._ring.awkward) if not each.partners}
+
+    def _transfer(self, digest: bytes) -> _Transfer:
+        if digest not in self._by_part:
+            place, size = self._ring.places[digest], share.size if (share := self._shares.get(digest)) else 0
+            host, partners = self._ring.sender_of(digest), self._ring.partners[place]
+            self._by_part[digest] = _Transfer(place, digest, size, host, partners, self._began, self._done)
+        return self._by_part[digest]
+
+    def _transfers(self) -> list[_Transfer]:
+        return list(map(self._transfer, self._ring.places)) if self._followed else []
 
     def _last_heard_of(self, agents: list[int], now: float) -> int:
         return min(agents, key=lambda each: (self._membership.silence(each, now), each)) if agents[1:] else agents[0]
 
     def _follow(self, snapshot: LeaderSave, now: float) -> None:
-        changed = snapshot.barrier.take_changed()
-        for each in self._troubled.union(filter(None, map(self._by_part.get, changed))):
-            if part := snapshot.barrier.parts.get(each.digest):
-                failed = {"", *part.failed_partners.get(each.sender.agent, ())}
-                while each.partners and each.partners[0].address in failed:
-                    each.pass_over("takes no mirrors", now)
-                    self._troubled.add(each)
-                each.done_at = min(each.done_at, now) if snapshot.barrier.has_mirror(part) else math.inf
-                (self._done.add if each.done_at < math.inf else self._done.discard)(each)
-        if snapshot.is_inherited or not self._has_sizes:  # a new leader cannot tell when its parts are due
+        parts, ring = snapshot.barrier.parts, self._ring
+        stumbled = (each for each in ring.awkward.union(parts.failed_partners) if each in ring.places)
+        for each in self._troubled.union(map(self._transfer, stumbled)):
+            failed = {"", *parts.failed_partners.get(each.digest, {}).get(each.sender.agent, ())}
+            while each.digest in parts.ranks and each.partners and each.partners[0].address in failed:
+                each.pass_over("takes no mirrors", now)
+                self._troubled.add(each)
+        # A part that a larger one has replaced stays as it was.
+        lacking = (ring.places.keys() & snapshot.barrier.lacking_mirrors()) | self._lacking.difference(parts.ranks)
+        for digest in lacking - self._lacking:
+            del self._done[digest]
+        self._done.update(dict.fromkeys(self._lacking - lacking, now))
+        self._lacking = lacking
+        if snapshot.is_inherited or not self._shares:  # a new leader cannot tell when its parts are due
             return
-        if not self._pace and self._done and 2 * len(self._done) >= len(self._transfers):
-            self._pace = Pace(now - self._began, max(each.size for each in self._done))
-        if pace := self._pace or (self._usual_pace if len(self._transfers) < _HOSTS_FOR_A_MAJORITY else None):
+        if not self._pace and self._done and 2 * len(self._done) >= len(ring.hosts):
+            shares = filter(None, map(self._shares.get, self._done))
+            self._pace = Pace(now - self._began, max((each.size for each in shares), default=0))
+        if pace := self._pace or (self._usual_pace if len(ring.hosts) < _HOSTS_FOR_A_MAJORITY else None):
             self._find_late(pace, bool(snapshot.stopping_agents), now)
 
     def _find_late(self, pace: Pace, is_urgent: bool, now: float) -> None:
         if now - self._began <= pace.seconds_allowed(0, 0):  # no part is allowed less
             return
-        arriving, shunned = defaultdict[int, list[_Transfer]](list), self.shunned()
+        arriving, shunned, transfers = defaultdict[int, list[_Transfer]](list), self.shunned(), self._transfers()
         # Going around one of these would not make the snapshot held, and the restart needs the links.
-        stragglers = shunned.intersection(each.sender.agent for each in self._transfers if not each.is_done)
-        for each in filter(lambda each: each.partners, self._transfers):
+        stragglers = shunned.intersection(each.sender.agent for each in transfers if not each.is_done)
+        for each in filter(lambda each: each.partners, transfers):
             arriving[each.partners[0].agent].append(each)
-        for each in [each for each in self._transfers if each.partners and not (each.is_done or each.is_late)]:
-            load = sum(other.size for other in arriving[each.partners[0].agent] if other.done_at > each.began)
+        for each in [each for each in transfers if each.partners and not (each.is_done or each.is_late)]:
+            load = sum(
+                other.size
+                for other in arriving[each.partners[0].agent]
+                if self._done.get(other.digest, math.inf) > each.began
+            )
             is_doubtful = now - each.began > pace.seconds_allowed(load, 0 if each.sender.agent in shunned else load)
             if now - each.began > pace.seconds_allowed(load, load):
                 if each.passed_over or each.sender in self._late_senders or len(each.partners) == 1:
@@ -253,20 +274,21 @@ class Mirroring:
 
     def shunned(self) -> set[int]:
         """The agents of the hosts that a restart leaves out, though it keeps most. They may be known to be sick."""
-        left_out = {each.sender.agent for each in self._transfers if each.sender.name not in self.restart_hosts}
-        return left_out if 2 * len(left_out) < len(self._transfers) else set()
+        hosts = self._ring.hosts if self._followed else []
+        left_out = {each.agent for each in hosts if each.name not in self.restart_hosts}
+        return left_out if 2 * len(left_out) < len(hosts) else set()
 
     def _finish(self) -> None:
         """A snapshot that was cut short clears nobody."""
-        blamed, transfers = _blame(self._troubled, self._laggards), self._transfers
-        is_whole = len(self._done) == len(transfers)
+        blamed, is_whole = _blame(self._troubled, self._laggards), not self._lacking
         self._laggards, self.has_failed = blamed if is_whole else self._laggards | blamed, not is_whole
-        if self._membership.slow_agents:
-            self._membership.slow_agents -= {each.sender.agent for each in self._done if not each.is_late}
+        if slow := self._membership.slow_agents:
+            done = (self._transfer(each) for each in self._done if self._ring.sender_of(each).agent in slow)
+            slow -= {each.sender.agent for each in done if not each.is_late}
         self._late_senders = {each.sender for each in self._troubled if each.is_late}
         if is_whole and not blamed:
             self._usual_pace = self._pace
-        self._followed, self._transfers, self._by_part, self._done, self._troubled = None, [], {}, set(), set()
+        self._followed, self._by_part, self._done, self._troubled = None, {}, {}, set()
 
 
 def _in_order(transfers: Collection[_Transfer]) -> list[_Transfer]:

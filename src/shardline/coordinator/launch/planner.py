@@ -69,7 +69,10 @@ class Planner:
         """
         if self._last or not (snapshot.is_snapshot and snapshot.barrier.is_complete):
             return False
-        digest, found = snapshot.barrier.plan_digest(), (each.fingerprints for each in snapshot.barrier.parts.values())
+        digest, found = (
+            snapshot.barrier.plan_digest(),
+            map(snapshot.barrier.parts.fingerprints.get, snapshot.barrier.parts),
+        )
         numbers = [each.number if isinstance(each, Tally) and each.plan_digest == digest else None for each in found]
         if passes := cancel_out(numbers):
             snapshot.earlier_plan = digest

@@ -21,6 +21,7 @@ from shardline.protocol import (
     peer_api,
     query_api,
     restore_api,
+    summaries,
 )
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.messages import Message
@@ -40,7 +41,7 @@ _OF_MANIFESTS = (
 )
 _OF_RESTORES = api.Watch | restore_api.Demand | restore_api.GetOwners | restore_api.Progress | api.PutTrace
 _OF_BYTES = node_api.GetRecords | node_api.Inspect | peer_api.GetBlocks | peer_api.IsWarm
-_OF_GROUPS = group_api.Batch | group_api.FindCombiner | combiner_api.Request
+_OF_GROUPS = group_api.Batch | group_api.FindCombiner | summaries.Watches | combiner_api.Request
 _READS = _OF_GROUPS | _LISTINGS | _OF_MANIFESTS | _OF_RESTORES | _OF_BYTES
 
 
@@ -80,6 +81,8 @@ def _only_reads(request: Message) -> bool:
     if isinstance(request, api.HostStatus):
         writes = request.saves or request.refusals or request.past or request.rewinds or request.has_archive
         return not writes and all(each.read_only for each in request.members)
+    if isinstance(request, summaries.Summary):
+        return not request.saves
     if isinstance(request, copy_api.GetHistory):
         return not request.will_write
     return isinstance(request, _READS)
