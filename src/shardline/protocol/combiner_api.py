@@ -1,7 +1,7 @@
 """What the agents of a group ask each other."""
 
 from shardline.protocol.coordinator_api import LaunchId, PeerAddress, Seconds
-from shardline.protocol.group_api import Carried, GroupNumber
+from shardline.protocol.group_api import Carried, FindCombiner, GroupNumber
 from shardline.protocol.messages import Failure, Message
 
 
@@ -36,4 +36,14 @@ class WhoCombines(Message):
     """From a combiner that does not reach the coordinator, its own address. The agent must then find another."""
 
 
-Request = PassOn | WhoCombines
+class AskTheLeader(Message):
+    """From a host of a restart to its combiner of the run's last launch. Answered by `Combining`."""
+
+    request: FindCombiner
+
+    @property
+    def launch(self) -> LaunchId:
+        return self.request.launch
+
+
+Request = PassOn | WhoCombines | AskTheLeader

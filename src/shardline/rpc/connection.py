@@ -37,6 +37,7 @@ _KEY_BYTES_MAX = 256 << 30
 KEEPALIVE_SECONDS = 2
 _KEEPALIVES_MAX = 127  # the most that Linux allows, so that `silence_seconds` ends a wait before the kernel does
 _TCP_RTO_MAX_MS, _RETRANSMIT_MS_MAX = 44, 3000  # Python has no name for this option
+_CAN_WAIT = b"w"  # no record of TLS begins so
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(Payload)
 _CONTINUE_DECODER = msgspec.msgpack.Decoder(Continue)
 
@@ -82,12 +83,24 @@ class Connection:
         self.scope: Scope | None = None
         """On a server: the runs that the client's token opens, or None for all."""
 
+    async def offer_to_wait(self, seconds: float) -> None:
+        """Call this between the greeting and TLS. The server may then be silent for that much longer."""
+        self.silence_seconds += seconds
+        await self.write(_CAN_WAIT)
+
+    async def can_wait(self) -> bool:
+        """Whether the client has called `offer_to_wait`."""
+        await self._until_ready(select.POLLIN)
+        sock = self._stream.socket
+        return sock.recv(1, socket.MSG_PEEK) == _CAN_WAIT and bool(sock.recv(1))
+
     async def start_tls(self, context: Context, is_server: bool) -> bytes:
         """Return a secret that only the two ends of this session have."""
         if self._ahead:  # these plain bytes would be mistaken for ones that came through TLS
             raise ConnectionError("the peer spoke out of turn")
         self._stop_listening()
-        if is_server:  # A session takes 40 kB, which a client that says nothing need not have.
+        # A session takes 40 kB, which a client that says nothing need not have.
+        if is_server and not self._is_ready(select.POLLIN):
             await self._until_ready(select.POLLIN)
         self._stream.begin_tls(context, is_server)
         while True:

@@ -23,6 +23,7 @@ from shardline.rpc.auth.tls import tls_from_environment
 from shardline.rpc.auth.tokens import is_guest_token
 from shardline.rpc.config import Tokens, family_of, parse_address
 from shardline.rpc.connection import Connection, limit_retransmission_pauses
+from shardline.rpc.crowds import Line
 from shardline.rpc.transport import TRANSPORT
 from shardline.runtime.tasks import TaskScope, cancel_all, until_readable
 
@@ -37,8 +38,8 @@ _CONNECTION_ERRORS = ConnectionError, TimeoutError
 _ACCEPTS_PER_TURN = 64
 _GUEST_BYTES_MAX = 4096
 _STRANGER_SECONDS = TRANSFER_SECONDS
-_UNAUTHENTICATED_MAX = 8192
-"""Well above the 3,072 honest hosts that may connect at once."""
+_UNAUTHENTICATED_MAX = 16384
+"""Above the 12,500 honest hosts that may connect at once."""
 _SPARE_DESCRIPTORS = 1024
 """Clients leave so many for files and for our own calls, or three eighths of the limit if that is less."""
 _UNUSED_SECONDS = 0.1
@@ -163,6 +164,7 @@ async def serve(
 ) -> NoReturn:
     """`requests` is the union of the messages that `handle` takes. The job token allows only those in `for_jobs`."""
     decoder, tls, identity = msgspec.msgpack.Decoder(requests), tls_from_environment(), Identity(role, name)
+    line = Line()
 
     async def attend(connection: Connection) -> None:
         job_bytes_max = _GUEST_BYTES_MAX if is_guest_token(connection.token) else JOB_REQUEST_BYTES_MAX
@@ -194,7 +196,7 @@ async def serve(
     async def serve_one(sock: socket.socket) -> None:
         with contextlib.suppress(OSError), contextlib.closing(Connection(sock, TRANSFER_SECONDS)) as connection:
             limit_retransmission_pauses(sock)
-            await greet_client(connection, token, tls, identity, key)
+            await greet_client(connection, token, tls, identity, key, line)
             admit()
             await attend(connection)
 

@@ -18,13 +18,13 @@ from shardline.agent.group.combiner import Combiner
 from shardline.errors import NotFoundError, ShardlineError
 from shardline.format.parsing import parse
 from shardline.limits import GROUP_RANKS, LOST_HOST_SECONDS, QUEUED_SECONDS, SILENT_MIRROR_SECONDS
-from shardline.protocol import combiner_api
-from shardline.protocol.combiner_api import Passed, PassOn, WhoCombines
+from shardline.protocol.combiner_api import AskTheLeader, Passed, PassOn, WhoCombines
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, LaunchView, Watched
 from shardline.protocol.group_api import Carried, Combining, FindCombiner
 from shardline.protocol.messages import Failure, Message, Queued
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.connection import Connection
+from shardline.rpc.crowds import in_a_crowd
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
@@ -63,8 +63,8 @@ class GroupMember(LeaderClient):
         self._world_size = self._group = 0
         self._combiner: str | None = None
         self._lost = ""
-        self._former: dict[int, str] = {}
-        """By the group's number, the combiner of the run's last launch on this host."""
+        self._former = ""
+        """This host's combiner in the run's last launch."""
         self._finding = asyncio.Lock()
         self._session, self._answer_due = 0, math.inf
         self._background = TaskScope()
@@ -76,7 +76,7 @@ class GroupMember(LeaderClient):
     def succeed(self, earlier: "GroupMember") -> None:
         """A restart on the same hosts then costs the coordinator a connection for each group, and not for each host."""
         if earlier.has_group():
-            self._former = {earlier._group: earlier._combiner or ""}
+            self._former = earlier._combiner or earlier._former
 
     def end(self) -> None:
         """Let go of the launch, whose memory must not wait for this."""
@@ -104,7 +104,7 @@ class GroupMember(LeaderClient):
         is_spoken_for = self.has_group() and clock.now() < self._answer_due + LOST_HOST_SECONDS
         return max(len(self._own.addresses()), 0 if is_spoken_for else 1)
 
-    async def serve(self, request: combiner_api.Request, connection: Connection) -> Message:
+    async def serve(self, request: PassOn | WhoCombines, connection: Connection) -> Message:
         if not self.has_group() or (isinstance(request, WhoCombines) and request.group != self._group):
             raise NotFoundError("That agent is not of this group.")
         if isinstance(request, WhoCombines):
@@ -170,17 +170,29 @@ class GroupMember(LeaderClient):
 
     async def _find(self, lost: str) -> str:
         """Return a combiner that has just been heard. Raise if the coordinator does not answer."""
-        if (former := self._former.pop(self._group, "")) and (found := await self._ask_peer(former)):
-            return found
         for _ in range(_TRIES):
             request = FindCombiner(self._launch, self._group, self._agent, self._address(), lost)
-            if (named := (await self._leader.call(request, Combining)).address) in ("", self._address()):
+            if (named := (await self._ask_the_leader(request)).address) in ("", self._address()):
                 break
             self._leader.hang_up()
             if found := await self._ask_peer(named):
                 return found
             lost = named
         return _ITSELF
+
+    async def _ask_the_leader(self, request: FindCombiner) -> Combining:
+        former, self._former = self._former, ""
+        with contextlib.suppress(ShardlineError):
+            if former:
+                return await self.client.call(former, AskTheLeader(request), Combining)
+        with in_a_crowd(self._world_size):
+            return await self._leader.call(request, Combining)
+
+    async def ask_for(self, request: FindCombiner) -> Combining:
+        """Ask for a host of a restart. If this one is of its group, it goes on combining."""
+        if self.has_group() and (request.launch, request.group) == (self._launch, self._group):
+            request = FindCombiner(self._launch, self._group, self._agent, self._address())
+        return await self._leader.call(request, Combining)
 
     async def _ask_peer(self, address: str, lost: str = "") -> str:
         with contextlib.suppress(ShardlineError):

@@ -32,6 +32,7 @@ from shardline.rpc.auth.tls import TLS_VARIABLE, Tls
 from shardline.rpc.auth.tokens import is_guest_token, is_job_token, is_store_key, job_token, store_key
 from shardline.rpc.config import Tokens, split_named
 from shardline.rpc.connection import Connection
+from shardline.rpc.crowds import PATIENCE, Line
 
 _MAGIC = b"shardline"
 _GREETING = struct.Struct(f"<{len(_MAGIC)}sHB11x")  # magic, version, what the server says of itself
@@ -55,6 +56,8 @@ async def greet_server(connection: Connection, token: str, tls: Tls, address: st
     is_for_runs = is_run_token(token) or bool(theirs & _FOR_RUNS and not is_guest_token(token))
     ours = bytes([(_FOR_RUNS if is_for_runs else is_job_token(token)) | _CLEAR_PAYLOADS * tls.allows_clear_payloads])
     secret = shared_secret(token) if is_for_runs else token
+    if role != "agent" and (seconds := PATIENCE.get()):
+        await connection.offer_to_wait(seconds)
     try:
         said = heard + ours + await connection.start_tls(tls.context(is_server=False), is_server=False)
         await connection.write(ours + _prove(secret, b"client", said))
@@ -103,13 +106,15 @@ def require_identity(found: Identity, wanted: Identity) -> None:
 
 
 async def greet_client(
-    connection: Connection, tokens: Tokens, tls: Tls, identity: Identity, key: ServerKey | None = None
+    connection: Connection, tokens: Tokens, tls: Tls, identity: Identity, key: ServerKey | None, line: Line
 ) -> None:
     """A server with the operator's token signs with the store's key."""
     key = key or (store_key(tokens) if isinstance(tokens, str) and not is_job_token(tokens) else None)
     ours = bool(tls.folder) | _FOR_RUNS * any(map(is_run_token, _listed(tokens)))
     ours |= _CLEAR_PAYLOADS * tls.allows_clear_payloads
     await connection.write(greeting := _greeting(ours))
+    if await connection.can_wait():
+        await line.until_next()
     binding = await connection.start_tls(tls.context(is_server=True), is_server=True)
     answer = bytes(await connection.read(1 + _PROOF_BYTES))
     theirs, proof, said = answer[0], answer[1:], greeting + answer[:1] + binding
