@@ -7,6 +7,7 @@ import pytest
 
 from shardline.agent.abridging import Abridger
 from shardline.agent.group.batching import ask_together
+from shardline.agent.group.pages import Shelves
 from shardline.coordinator.batches import serve_each
 from shardline.errors import AuthenticationError, NotFoundError
 from shardline.format.manifest import Manifest
@@ -16,9 +17,19 @@ from shardline.limits import MIB, SECTION_BYTES
 from shardline.protocol import coordinator_api as api
 from shardline.protocol.combiner_api import PassOn
 from shardline.protocol.group_api import Batch
-from shardline.protocol.restore_api import GetPages, Locate, Pages, Placement, Placements
+from shardline.protocol.restore_api import (
+    AwaitWatermark,
+    GetPages,
+    Locate,
+    Pages,
+    Placement,
+    Placements,
+    Progress,
+    Watermark,
+)
 from shardline.protocol.scope import Scope
 from shardline.rpc.auth.permission import require_permission
+from shardline.rpc.client import Client
 
 LAUNCH = api.LaunchId("run", "launch")
 ATTEMPT = Attempt(1, 0, is_snapshot=True)
@@ -28,6 +39,8 @@ MANIFEST = Manifest([Segment(number, 3 * SECTION_BYTES, 1, 1) for number in rang
 class Leader:
     """Its assignment is the request's digest, so many times over."""
 
+    client = Client("")
+
     def __init__(self, times=1):
         self.times, self.heard = times, []
 
@@ -35,6 +48,8 @@ class Leader:
         self.heard.append(request)
         if isinstance(request, GetPages):
             return Pages([b"page %d" % each for each in request.numbers])
+        if isinstance(request, Progress | AwaitWatermark):
+            return Watermark(5)
         if isinstance(request, Locate):
             if request.save.serial != 1:
                 raise NotFoundError("no such save")
@@ -67,12 +82,28 @@ def test_large_requests_or_replies_take_several_batches(size, times, batches):
     assert [len(each.requests) for each in leader.heard] == batches
 
 
-def test_each_page_is_fetched_once():
-    requests = [GetPages(SaveId("run", 1), numbers) for numbers in ([3, 1], [1, 2], [])]
-    answers = asyncio.run(ask_together(leader := Leader(), requests, 0))
-    pages = [msgspec.msgpack.decode(each.reply, type=Pages).pages for each in answers]
-    assert pages == [[b"page 3", b"page 1"], [b"page 1", b"page 2"], []]
-    assert [each.numbers for each in leader.heard] == [[1, 2, 3]]
+def test_each_page_is_fetched_once_for_the_hosts_of_one_session():
+    async def nobody():
+        return [""]
+
+    async def ask(numbers, session=1):
+        return msgspec.msgpack.decode(await shelves.answer(GetPages(SaveId("run", 1), numbers), session)).pop("pages")
+
+    async def ask_all():
+        return [await ask([3, 1]), await ask([1, 2]), await ask([]), await ask([1], session=2)]
+
+    shelves = Shelves(LAUNCH, leader := Leader(), lambda: "here", nobody)
+    assert asyncio.run(ask_all()) == [[b"page 3", b"page 1"], [b"page 1", b"page 2"], [], [b"page 1"]]
+    assert [each.numbers for each in leader.heard] == [[1, 3], [2], [1]]
+
+
+def test_a_group_reports_its_progress_and_awaits_the_watermark_in_one_request_each():
+    restore, leader = api.RestoreId(LAUNCH, 0, 3), Leader()
+    reports = [Progress(restore, {0: 5, 1: 5}), Progress(restore, {2: 9})]
+    for requests in reports, [AwaitWatermark(restore, 8, 1), AwaitWatermark(restore, 6, 1)]:
+        answers = asyncio.run(ask_together(leader, requests, 0))
+        assert [msgspec.msgpack.decode(each.reply, type=Watermark) for each in answers] == [Watermark(5)] * 2
+    assert leader.heard == [Progress(restore, {0: 5, 1: 5, 2: 9}), AwaitWatermark(restore, 6, 1)]
 
 
 def test_each_segment_is_located_once():

@@ -31,13 +31,13 @@ def test_a_host_that_is_still_planning_is_waited_for_but_not_for_ever(
     async def is_given_partitions() -> bool:
         background = TaskScope()
         handlers = owners.OwnerAssignment(2, LINGER, background)
-        await handlers.ask(Demand(RESTORE, [0], 1, "early:1", RUNS, 0))
+        await handlers.ask([Demand(RESTORE, [0], 1, "early:1", RUNS, 0)])
         for _ in range(2 * lingers_late):
             clock.now += LINGER / 2
             if says_so:
-                await handlers.ask(Demand(RESTORE, [], 0, "", None, 0))
+                await handlers.ask([Demand(RESTORE, [], 0, "", None, 0)])
             await asyncio.sleep(2 * LINGER)  # the exchange's own timer is due sooner, so it looks at the clock first
-        while not (homes := await handlers.ask(Demand(RESTORE, [1], 2, "late:1", RUNS, 1))).is_ready:
+        while not (homes := (await handlers.ask([Demand(RESTORE, [1], 2, "late:1", RUNS, 1)]))[0]).is_ready:
             pass
         await background.close()
         return bool(homes.partitions)

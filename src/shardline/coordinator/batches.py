@@ -11,12 +11,11 @@ from shardline.limits import MESSAGE_BYTES_MAX
 from shardline.protocol.coordinator_api import GetUploadAssignment, HostStatus, PutTrace
 from shardline.protocol.group_api import Batched
 from shardline.protocol.messages import Failure, Message, as_shardline_error
-from shardline.protocol.restore_api import Progress
 from shardline.runtime.tasks import run_all
 
 M = TypeVar("M", bound=Message)
 
-_Prompt = HostStatus | GetUploadAssignment | Progress | PutTrace
+_Prompt = HostStatus | GetUploadAssignment | PutTrace
 """These hardly ever wait, so they are spared a task each."""
 
 _encode = msgspec.msgpack.Encoder().encode
@@ -61,16 +60,16 @@ async def serve_each(requests: Sequence[M], serve: Callable[[M], Awaitable[Messa
 
     if not isinstance(requests[0], _Prompt):
         turn = asyncio.Lock()
-        return _as_many_as_fit(await run_all(map(in_turn, requests), len(requests)))
+        return as_many_as_fit(await run_all(map(in_turn, requests), len(requests)))
     replies = []
     for request in requests:
         replies.append(await reply_to(request))
         if len(replies) % _REQUESTS_PER_TURN == 0:
             await asyncio.sleep(0)
-    return _as_many_as_fit(replies)
+    return as_many_as_fit(replies)
 
 
-def _as_many_as_fit(replies: list[Message]) -> Batched:
+def as_many_as_fit(replies: Sequence[Message]) -> Batched:
     batched, size = Batched([]), 0
     for reply in replies:
         encoded = _encode(reply)

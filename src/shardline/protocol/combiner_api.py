@@ -3,6 +3,7 @@
 from shardline.protocol.coordinator_api import LaunchId, PeerAddress, Seconds
 from shardline.protocol.group_api import Carried, FindCombiner, GroupNumber
 from shardline.protocol.messages import Failure, Message
+from shardline.protocol.restore_api import GetPages
 
 
 class PassOn(Message):
@@ -13,6 +14,8 @@ class PassOn(Message):
     address: PeerAddress
     request: Carried
     held_seconds: Seconds = 0
+    session: int = 0
+    """That of the host's last view."""
 
     def __post_init__(self) -> None:
         if getattr(self.request, "launch", self.launch) != self.launch:
@@ -46,4 +49,12 @@ class AskTheLeader(Message):
         return self.request.launch
 
 
-Request = PassOn | WhoCombines | AskTheLeader
+class LendPages(Message):
+    """From one combiner to another, which is the home of these pages. Answered by `Pages`."""
+
+    launch: LaunchId
+    session: int
+    pages: GetPages
+
+
+Request = PassOn | WhoCombines | AskTheLeader | LendPages

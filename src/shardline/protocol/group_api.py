@@ -20,6 +20,7 @@ Carried = (
     | restore_api.Locate
     | restore_api.Demand
     | restore_api.Progress
+    | restore_api.AwaitWatermark
     | api.PutTrace
     | query_api.ListSteps
     | api.KeepStep
@@ -40,10 +41,13 @@ class FindCombiner(Message):
     agent: int
     address: api.PeerAddress
     lost: api.PeerAddress = ""
+    lists_all: bool = False
 
 
 class Combining(Message):
     address: api.PeerAddress
+    of_all: list[api.PeerAddress] = []
+    """If they were asked for, the combiners of all groups that this leader knows of, in order."""
 
 
 class Batch(Message):

@@ -107,15 +107,19 @@ class Owners(Message):
 
 
 class Progress(Message):
-    """These ranks have fetched all their partitions that are due until `position`. Answered by `Watermark`.
-
-    The leader holds its answer until every rank has got that far. An owner that is only asking names no ranks.
-    """
+    """Answered by `Watermark`."""
 
     restore: RestoreId
-    ranks: list[Rank]
+    positions: dict[Rank, Natural]
+    """Each of these ranks has fetched all its partitions that are due until its position."""
+
+
+class AwaitWatermark(Message):
+    """From an owner that lacks room. Answered by `Watermark`, once that has reached `position` or the time is up."""
+
+    restore: RestoreId
     position: Natural
-    hold_seconds: Seconds = 0.0
+    hold_seconds: Seconds
 
 
 class Watermark(Message):

@@ -46,13 +46,16 @@ FOR_JOBS = {
         "HostStatus", "Watch", "GetUploadAssignment", "Demand", "GetPages", "Locate", "ListSteps", "Find",
         "ListCheckpoints", "WhichStore", "PutTrace", "GetTrace", "Describe", "GetManifestHeader", "GetOwners",
         "Heartbeat", "Relay", "Progress", "AwaitRescue", "ListHeld", "KeepStep", "StartFrom", "Batch", "FindCombiner",
-        "CheckImport", "Watches", "Summary",
+        "CheckImport", "Watches", "Summary", "AwaitWatermark",
         # A job with an archive copies its own checkpoints.
         "GetHistory", "LocateManifest", "OpenCopy", "CommitCopy", "NoteCopy",
         "AskEarlier", "BeginRound", "FollowRound", "NoteOffer", "ReportArchive", "ReportEarlier", "TakeShare",
     },
     "node": {"PutFragment", "GetRecords", "Inspect", "Ping"},
-    "agent": {"GetBlocks", "IsWarm", "BeginMirror", "PutMirror", "AskHolding", "PassOn", "WhoCombines"},
+    "agent": {
+        "GetBlocks", "IsWarm", "BeginMirror", "PutMirror", "AskHolding", "PassOn", "WhoCombines", "AskTheLeader",
+        "LendPages",
+    },
 }  # fmt: skip
 NOBODY = 65534
 

@@ -9,8 +9,10 @@ import pytest
 from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.parts import Parts
 from shardline.limits import SILENT_MIRROR_SECONDS
+from shardline.protocol.combiner_api import LendPages
 from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.group_api import Batch
+from shardline.protocol.restore_api import GetPages
 from shardline.protocol.summaries import Summary, Watches
 from simulation.cases.test_outages import change_leader, cut_off, step_of, warnings_of
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes, start
@@ -136,17 +138,60 @@ def test_a_job_of_one_group_has_no_combiner():
     play(script, replace(SHAPE, group_ranks=12))
 
 
-def test_a_restart_keeps_its_combiners_and_each_group_fetches_the_manifest_once():
+@pytest.mark.parametrize("shift", [0, 2, 4])
+def test_in_a_restart_only_the_old_and_the_new_combiners_call_and_each_page_leaves_the_leader_once(shift):
+    """With a `shift`, the hosts have other ranks than before, and are in other groups."""
+
+    def note(sender, target, message):
+        if isinstance(message, GetPages) and target in clusters[0].coordinators:
+            pages.extend(message.numbers)
+
     async def script(cluster, history):
         job = await hold_a_snapshot(cluster, history)
-        combiners = await callers(cluster)
+        clusters.append(cluster)
+        old = await callers(cluster)
         job.kill()
         await asyncio.sleep(20)
-        with counting(cluster, sent := Counter()):
+        cluster.hosts[:] = cluster.hosts[shift:] + cluster.hosts[:shift]
+        with counting(cluster, sent := Counter()), among(cluster.taps, note):
             assert await step_of(start(cluster, history, [Action("restore")]), history, 5) == 2
-        assert senders(sent, "FindCombiner") == senders(sent, "HostStatus") == combiners
-        assert [sent[each, "GetManifestHeader"] for each in combiners] == [1, 1, 1]
+        assert len(new := senders(sent, "HostStatus")) == 3 and set(senders(sent)) <= {*old, *new}
+        assert [sent[each, "GetManifestHeader"] for each in new] == [1, 1, 1]
+        assert pages and len(pages) == len(set(pages))
 
+    pages, clusters = [], []
+    play(script, SHAPE)
+
+
+def test_a_restart_leaves_it_to_the_old_combiners_to_find_the_next_leader():
+    async def script(cluster, history):
+        job = await hold_a_snapshot(cluster, history)
+        job.kill()
+        cluster.hosts.reverse()
+        with counting(cluster, sent := Counter()):
+            change_leader(cluster)
+            assert await step_of(start(cluster, history, [Action("restore")]), history, 15) == 2
+        assert len(senders(sent)) <= 6
+
+    play(script, replace(SHAPE, coordinators=2))
+
+
+def test_groups_ask_the_leader_for_the_pages_of_a_home_that_is_lost():
+    def lose(sender, target, message):
+        if isinstance(message, LendPages) and not lost:
+            lost.append(target)
+            clusters[0].network.cuts.append(({target}, set(clusters[0].hosts) - {target}))
+
+    async def script(cluster, history):
+        clusters.append(cluster)
+        job = await hold_a_snapshot(cluster, history)
+        job.kill()
+        await asyncio.sleep(20)
+        with among(cluster.taps, lose):
+            assert await step_of(start(cluster, history, [Action("restore")]), history, 30) == 2
+        assert lost
+
+    lost, clusters = [], []
     play(script, SHAPE)
 
 

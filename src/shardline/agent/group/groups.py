@@ -67,6 +67,7 @@ class Groups:
         self._named.clear()
         kept = [name for name, member in self._members.items() if member.has_group()][-1:]
         for name, member in list(self._members.items()):
+            member.shelves.forget_idle()
             if not (name in running or name in kept or member.is_combining):
                 await self._members.pop(name).close()
 

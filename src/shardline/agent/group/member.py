@@ -15,16 +15,18 @@ from typing import TypeVar, cast
 import msgspec
 
 from shardline.agent.group.combiner import Combiner
+from shardline.agent.group.pages import Lasting, Shelves
 from shardline.errors import NotFoundError, ShardlineError
 from shardline.format.parsing import parse
 from shardline.limits import GROUP_RANKS, LOST_HOST_SECONDS, QUEUED_SECONDS, SILENT_MIRROR_SECONDS
-from shardline.protocol.combiner_api import AskTheLeader, Passed, PassOn, WhoCombines
+from shardline.protocol.combiner_api import AskTheLeader, LendPages, Passed, PassOn, WhoCombines
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, LaunchView, Watched
 from shardline.protocol.group_api import Carried, Combining, FindCombiner
 from shardline.protocol.messages import Failure, Message, Queued
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.connection import Connection
 from shardline.rpc.crowds import in_a_crowd
+from shardline.rpc.server import sending_keepalives
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
@@ -60,6 +62,7 @@ class GroupMember(LeaderClient):
         self.client, self.patience = leader.client, leader.patience
         self._launch, self._agent, self._leader, self._address, self._ranks = launch, agent, leader, address, ranks
         self._own = Combiner(leader)
+        self.shelves = Shelves(launch, leader, address, self._list_combiners)
         self._world_size = self._group = 0
         self._combiner: str | None = None
         self._lost = ""
@@ -89,7 +92,7 @@ class GroupMember(LeaderClient):
     async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
         is_own = getattr(request, "launch", self._launch) == self._launch  # An archiver pins as a launch of its own.
         if self.has_group() and isinstance(request, Carried) and is_own:
-            asked = PassOn(self._launch, self._agent, self._address(), request, held_seconds)
+            asked = PassOn(self._launch, self._agent, self._address(), request, held_seconds, self._session)
             self._answer_due = min(self._answer_due, clock.now() + held_seconds)
             for _ in range(_TRIES):
                 if passed := await self._pass_on(asked):
@@ -104,15 +107,21 @@ class GroupMember(LeaderClient):
         is_spoken_for = self.has_group() and clock.now() < self._answer_due + LOST_HOST_SECONDS
         return max(len(self._own.addresses()), 0 if is_spoken_for else 1)
 
-    async def serve(self, request: PassOn | WhoCombines, connection: Connection) -> Message:
+    async def serve(self, request: PassOn | WhoCombines | LendPages, connection: Connection) -> Message:
         if not self.has_group() or (isinstance(request, WhoCombines) and request.group != self._group):
             raise NotFoundError("That agent is not of this group.")
         if isinstance(request, WhoCombines):
             if request.lost:
                 self._follow(await self._find(request.lost))
             return Combining(await self._known_combiner() or self._address())
+        if isinstance(request, LendPages):
+            async with sending_keepalives(connection):
+                return await self.shelves.lend(request)
         if self._combiner:
             return Passed(moved=self._combiner)
+        if isinstance(request.request, Lasting):
+            async with sending_keepalives(connection):
+                return await self._look_up(request.request, request.session)
         return await self._own.pass_on(request, lambda: connection.send(Queued()))
 
     def has_group(self) -> bool:
@@ -125,6 +134,8 @@ class GroupMember(LeaderClient):
     async def _pass_on(self, asked: PassOn) -> Passed | None:
         """Return None if another combiner must be asked."""
         if (combiner := await self._known_combiner()) == _ITSELF:
+            if isinstance(asked.request, Lasting):
+                return await self._look_up(asked.request, asked.session)
             passed = await self._own.pass_on(asked)
         else:
             try:
@@ -137,6 +148,16 @@ class GroupMember(LeaderClient):
         if passed.moved and self._combiner == combiner:
             self._follow(passed.moved)
         return None if passed.moved else passed
+
+    async def _look_up(self, request: Lasting, session: int) -> Passed:
+        try:
+            return Passed(await self.shelves.answer(request, session))
+        except ShardlineError as error:
+            return Passed(Failure.of(error))
+
+    async def _list_combiners(self) -> list[str]:
+        request = FindCombiner(self._launch, self._group, self._agent, self._address(), lists_all=True)
+        return (await self._leader.call(request, Combining)).of_all
 
     def _unpack(self, passed: Passed, reply_type: type[R]) -> R:
         if isinstance(passed.reply, Failure):

@@ -32,7 +32,7 @@ from shardline.protocol.agent_api import AgentTraffic
 from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.messages import Queued
 from shardline.protocol.peer_api import GetBlocks, Partition, Segments, Served
-from shardline.protocol.restore_api import Locate, Placement, Placements, Progress, Watermark
+from shardline.protocol.restore_api import AwaitWatermark, Locate, Placement, Placements, Watermark
 from shardline.rpc.client import LeaderClient
 from shardline.rpc.connection import Connection
 from shardline.rpc.server import sending_keepalives
@@ -59,6 +59,8 @@ class PeerServer:
     ):
         self.address = address
         self._leader, self._client = leader, leader.client
+        self.last_restore: tuple[RestoreId, LeaderClient] | None = None
+        """With its launch's way to the leader. Otherwise every owner of a large restore would connect to that."""
         self._reader = reader
         self._warm_cache = warm_cache
         self._traffic = traffic
@@ -166,6 +168,9 @@ class PeerServer:
             known[placement.segment] = Segments([placement], [first])
         self._located[save] = clock.now(), known
 
+    def _leader_for(self, restore: RestoreId | None) -> LeaderClient:
+        return self.last_restore[1] if self.last_restore and self.last_restore[0] == restore else self._leader
+
     def _is_warm(self, request: GetBlocks) -> bool:
         """Whether to serve this straight from the warm cache, which is done only for blocks that few hosts want."""
         (start, _), (_, stop) = request.wanted[0], request.wanted[-1]
@@ -244,8 +249,8 @@ class PeerServer:
 
     async def _await_watermark(self, restore: RestoreId, position: int) -> None:
         try:
-            progress = Progress(restore, [], position, QUEUED_SECONDS)
-            self.release(restore, await self._leader.call(progress, Watermark, held_seconds=QUEUED_SECONDS))
+            request = AwaitWatermark(restore, position, QUEUED_SECONDS)
+            self.release(restore, await self._leader_for(restore).call(request, Watermark, QUEUED_SECONDS))
         except ShardlineError:
             await asyncio.sleep(PEER_KEEPALIVE_SECONDS)
         finally:
@@ -282,7 +287,8 @@ class PeerServer:
         async with cached.locating:
             while not known():
                 try:
-                    self.note_located(cached.save, await self._leader.call(request, Placements))
+                    leader = self._leader_for(cached.partition.restore)
+                    self.note_located(cached.save, await leader.call(request, Placements))
                     break
                 except UnavailableError:
                     if clock.now() > deadline:

@@ -129,6 +129,7 @@ class BlockFetcher:
     async def plan(
         self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None], is_shared: bool = True
     ) -> list[Fetch]:
+        self._context.peer_server.last_restore = restore, self._context.leader
         hold = _hold_seconds(restore)
         own, *common = map(pack_table, self._parts)
         demand = restore_api.Demand(restore, ranks, self.nonce, self._context.peer_address, own, hold, common)
@@ -175,7 +176,8 @@ class BlockFetcher:
             await cancel_all(tasks)
             await self._peers.close()
             if self._owners.partitions:
-                self._context.send_to_leader(restore_api.Progress(restore, ranks(), DUE_MAX), restore_api.Watermark)
+                progress = restore_api.Progress(restore, dict.fromkeys(ranks(), DUE_MAX))
+                self._context.send_to_leader(progress, restore_api.Watermark)
 
     def finish(self, fetch: Fetch) -> None:
         """Call this when the fetch has been fetched, or is not needed."""
@@ -309,14 +311,11 @@ class BlockFetcher:
         def position() -> int:
             return max(self._partitions[self._unfinished[0]].due_until - 1, 0) if self._unfinished else DUE_MAX
 
-        progress, hold = (
-            restore_api.Progress(restore, [], position() if self._unfinished else 0),
-            _hold_seconds(restore),
-        )
+        told, hold = position() if self._unfinished else 0, _hold_seconds(restore)
         while True:
             await asyncio.sleep(hold / 8)
-            await self._has_advanced.until(lambda: position() != progress.position, 2 * hold)
-            progress.ranks, progress.position = ranks(), position()
+            await self._has_advanced.until(lambda: position() != told, 2 * hold)
+            progress = restore_api.Progress(restore, dict.fromkeys(ranks(), told := position()))
             with contextlib.suppress(ShardlineError):
                 self._context.peer_server.release(
                     restore, await self._context.leader.call(progress, restore_api.Watermark)

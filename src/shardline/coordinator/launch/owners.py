@@ -5,7 +5,7 @@ The hosts then report their progress, so that an owner can evict the partitions 
 
 import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import cache
 
@@ -18,7 +18,7 @@ from shardline.format.tables import pack_table, unpack_table
 from shardline.limits import MIB
 from shardline.plan.restore import owners
 from shardline.plan.restore.owners import DUE_MAX, DemandedRuns, HostDemand, share_out
-from shardline.protocol.restore_api import Demand, Owners, Progress, Watermark
+from shardline.protocol.restore_api import AwaitWatermark, Demand, Owners, Progress, Watermark
 from shardline.runtime import clock
 from shardline.runtime.tasks import Notifier, TaskScope, in_thread, wait_for_event
 
@@ -99,13 +99,27 @@ class OwnerAssignment:
         """The watermark cannot rise while this rank stays at it, so most reports need no look at the others."""
         self._has_risen = Notifier()
 
-    async def ask(self, demand: Demand) -> Owners:
+    async def ask(self, demands: Sequence[Demand]) -> list[Owners]:
+        """Answer them all once any is ready. A combiner sends those of its group together."""
+        batches = list(map(self._take, demands))
+        if (waiting := [each for each in batches if each]) and not any(each.is_answered.is_set() for each in waiting):
+            # All waits end at the same moments, so a group's hosts ask again together, whenever they have first asked.
+            hold = min(max(each.hold_seconds for each in demands), _ANSWERS_SECONDS)
+            await wait_for_event(waiting[0].is_answered, hold - clock.now() % hold if hold > 0 else 0)
+        return [
+            (batch.answers.get(each.nonce) or Owners(batch.is_answered.is_set())) if batch else Owners(is_ready=False)
+            for each, batch in zip(demands, batches, strict=True)
+        ]
+
+    def _take(self, demand: Demand) -> _Batch | None:
         if demand.runs is None:
             self._last_word = clock.now()
-            return Owners(is_ready=False)
+            return None
         if demand.nonce not in self._batches:
             if demand.address and (owners := self._unfinished_partitions(demand.ranks)):
-                return msgspec.structs.replace(owners, is_resumed=True)
+                resumed = _Batch(answers={demand.nonce: msgspec.structs.replace(owners, is_resumed=True)})
+                resumed.is_answered.set()
+                return resumed
             if self._forming is None:
                 self._forming = _Batch()
                 self._background.spawn(self._conduct(self._forming))
@@ -114,28 +128,29 @@ class OwnerAssignment:
             self._last_arrival = self._last_word = clock.now()
             if len(self._ranks) >= self._world_size:
                 self._is_complete.fire()
-        batch = self._batches[demand.nonce]
-        await wait_for_event(batch.is_answered, min(demand.hold_seconds, _ANSWERS_SECONDS))
-        return batch.answers.get(demand.nonce) or Owners(is_ready=batch.is_answered.is_set())
+        return self._batches[demand.nonce]
 
     def whole_answer(self, batch: int) -> Owners:
         return self._large_answers.get(batch) or Owners(is_ready=False)
 
-    async def hear(self, progress: Progress) -> Watermark:
-        self._note(progress.ranks, progress.position)
-        if progress.hold_seconds > 0:
-            hold = min(progress.hold_seconds, _ANSWERS_SECONDS)
-            await self._has_risen.until(lambda: self._watermark >= progress.position, hold)
+    async def hear(self, request: Progress | AwaitWatermark) -> Watermark:
+        if isinstance(request, Progress):
+            self._note(request.positions)
+        else:
+            self._note({})
+            hold = min(request.hold_seconds, _ANSWERS_SECONDS)
+            await self._has_risen.until(lambda: self._watermark >= request.position, hold)
         return Watermark(self._watermark)
 
-    def _note(self, ranks: list[int], position: int) -> None:
-        now, ranks = clock.now(), [rank for rank in ranks if rank < self._world_size]
-        self._positions[ranks], self._heard_at[ranks] = min(position, DUE_MAX), now
+    def _note(self, positions: Mapping[int, int]) -> None:
+        ranks, reached = (np.fromiter(each, np.int64, len(positions)) for each in (positions, positions.values()))
+        now, is_known = clock.now(), ranks < self._world_size
+        self._positions[ranks[is_known]], self._heard_at[ranks[is_known]] = np.minimum(reached[is_known], DUE_MAX), now
         slowest = self._slowest
         is_still_behind = (
             self._positions[slowest] == self._watermark and now - self._heard_at[slowest] < SILENT_SECONDS_MAX
         )
-        if is_still_behind and (position >= self._watermark or not ranks):
+        if is_still_behind and (reached >= self._watermark).all():
             return
         awaited = np.where(now - self._heard_at < SILENT_SECONDS_MAX, self._positions, DUE_MAX)
         before, self._watermark = self._watermark, int(awaited.min())
@@ -164,13 +179,12 @@ class OwnerAssignment:
             if len(sharers) > ANSWERED_HOSTS_MAX:
                 self._large_answers[number := 1 + clock.new_id() // 2] = shared
                 shared = Owners(is_ready=True, batch=number)
-            ranks: dict[int, list[int]] = {0: [], DUE_MAX: []}
+            positions: dict[int, int] = {}
             for nonce, demand in batch.demands.items():
                 batch.answers[nonce] = owners = shared if nonce in sharers else Owners(is_ready=True)
                 self._assigned.update((rank, owners) for rank in demand.ranks if rank < self._world_size)
-                ranks[0 if nonce in sharers else DUE_MAX] += demand.ranks
-            for position, some in ranks.items():
-                self._note(some, position)
+                positions |= dict.fromkeys(demand.ranks, 0 if nonce in sharers else DUE_MAX)
+            self._note(positions)
         finally:
             batch.is_answered.set()
         await asyncio.sleep(_ANSWERS_SECONDS)

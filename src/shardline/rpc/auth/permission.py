@@ -39,7 +39,8 @@ _OF_MANIFESTS = (
     | query_api.Describe
     | copy_api.LocateManifest
 )
-_OF_RESTORES = api.Watch | restore_api.Demand | restore_api.GetOwners | restore_api.Progress | api.PutTrace
+_OF_SHARING = restore_api.Demand | restore_api.GetOwners | restore_api.Progress | restore_api.AwaitWatermark
+_OF_RESTORES = api.Watch | _OF_SHARING | api.PutTrace
 _OF_BYTES = node_api.GetRecords | node_api.Inspect | peer_api.GetBlocks | peer_api.IsWarm
 _OF_GROUPS = group_api.Batch | group_api.FindCombiner | summaries.Watches | combiner_api.Request
 _READS = _OF_GROUPS | _LISTINGS | _OF_MANIFESTS | _OF_RESTORES | _OF_BYTES
