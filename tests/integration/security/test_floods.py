@@ -15,13 +15,21 @@ from integration.security.test_tls import folders as folders
 from integration.security.test_tls import our_context
 from shardline.limits import MIB
 from shardline.node import admission
-from shardline.protocol.messages import Done
+from shardline.protocol.messages import Done, Message
 from shardline.protocol.node_api import Ping
 from shardline.rpc.auth.tokens import job_token
+from shardline.rpc.client import Client
+from shardline.rpc.config import address_of
 from shardline.rpc.connection import Connection
+from shardline.rpc.crowds import in_a_crowd
 from shardline.rpc.metrics import Metric, serve_metrics
+from shardline.rpc.server import serve
 from shardline.runtime.buffers import Buffers
 from shardline.runtime.tasks import TaskScope
+
+
+class Bare(Message):
+    padding: bytes
 
 
 def test_a_burst_of_requests_for_metrics_shares_renderings_and_a_later_one_is_fresh() -> None:
@@ -50,6 +58,27 @@ def test_a_burst_of_requests_for_metrics_shares_renderings_and_a_later_one_is_fr
             await background.close()
 
     asyncio.run(run())
+
+
+def test_a_client_need_not_queue_behind_a_crowd_that_can_wait() -> None:
+    served: list[int] = []
+
+    async def answer(request: Bare, _: Connection) -> Done:
+        served.append(len(request.padding))
+        return Done()
+
+    async def ping(address: str, world_size: int) -> None:
+        with contextlib.closing(Client("t" * 64)) as client, in_a_crowd(world_size):
+            await client.call(address, Bare(bytes(world_size == 1)), Done, silence_seconds=PATIENCE)
+
+    async def run() -> None:
+        with socket.create_server(("127.0.0.1", 0), backlog=256) as listener:
+            (background := TaskScope()).spawn(serve(listener, "t" * 64, Bare, answer))
+            await asyncio.gather(*(ping(address_of(listener), size) for size in [4096] * 120 + [1]))
+            await background.close()
+
+    asyncio.run(run())
+    assert len(served) == 121 and served.index(1) < 30
 
 
 def test_a_client_hello_that_claims_more_than_its_record_ends_the_connection(folders: dict[str, str]) -> None:
