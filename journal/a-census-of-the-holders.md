@@ -110,4 +110,4 @@ Beside 256 readers the restart first took 15.7 s on three cores. Each reader's l
 - **The folder has shrunk by 4%, and not by a fifth.** The leader still needs each part's holders to have it mirrored, uploaded and read, so `barrier.py` and `mirroring.py` stay until groups merge the hosts' reports. The five minutes, slow hosts and saves in flight are rules that a census does not remove.
 - `keep`, `copy` and `import` decide within a write to the record, and so still go by what the hosts have reported.
 - If any host is silent, a lost held snapshot costs the minute, even when that host had no copy of the missing part. The record does not say who mirrors whom.
-- A holder whose key has expired can be asked, but cannot upload. A restart on other hosts would have to read it without that host calling a leader.
+- A holder whose key has expired can be asked, but cannot upload. [A restart now does that for it](uploading-for-a-refused-host.md).

@@ -13,10 +13,11 @@ It struck 3 of 3 times: plain, with a memory folder, and with `restore("held")`.
 
 **Cost.** Once a second, an agent of a bucket tries one local connection for each launch that may save.
 
-## What is open
+## What was open
+
+Both were [cured later](../uploading-for-a-refused-host.md).
 
 A restart on other hosts, or in another PID namespace, lends nothing. To send the key to an address in the record would give it to whoever ran the old job. For the restart's agents to upload what they read, the leader would have to take parts from hosts of another launch.
-`test_a_restart_with_a_new_key_gets_the_snapshot_that_agents_with_the_old_one_hold` in `tests/simulation/cases/test_refused_writes.py` is expected to fail.
 
 If the old key is refused only under `saves/`, the old agent goes on leading. The rescue then succeeds, but that leader cannot write the restart's manifests.
 

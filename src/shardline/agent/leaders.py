@@ -6,15 +6,21 @@ from typing import Protocol
 
 from shardline.agent.context import AgentContext, HostContext
 from shardline.agent.launch import HostLaunch
+from shardline.agent.relay import Relay
 from shardline.errors import AuthenticationError
 from shardline.hosting.follower import Follower, Party
 from shardline.hosting.offices import Offices
 from shardline.protocol.coordinator_api import LaunchId
-from shardline.protocol.peer_api import Asker
+from shardline.protocol.messages import Done, Message
+from shardline.protocol.peer_api import Asker, GetPiece, Invite, PutSegment
 from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.config import split_named
+from shardline.rpc.connection import Connection
 from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
+from shardline.tiers.objects.tier import ObjectTier
+
+PastAKey = Invite | PutSegment | GetPiece
 
 _LINGER_SECONDS = 60.0
 """How long a launch's peers are still served after its workers have left this host."""
@@ -31,6 +37,9 @@ class Leaders(Protocol):
 
     def context_for_peer(self, token: str, run: str, launch: LaunchId | None) -> AgentContext:
         """Raise unless that token opens that run."""
+
+    async def help_past_a_key(self, request: PastAKey, connection: Connection) -> Message | None:
+        """The caller has checked the connection's token."""
 
     def leads_a_copy(self, name: LaunchId, asker: Asker) -> bool:
         """Whether that leader is known to be of a copy of the launch's store. This never waits for the storage."""
@@ -64,6 +73,9 @@ class StoresLeader:
     def context_for_peer(self, token: str, run: str, launch: LaunchId | None) -> AgentContext:
         return self._context
 
+    async def help_past_a_key(self, request: PastAKey, connection: Connection) -> Message | None:
+        raise AuthenticationError("A store of servers has no keys.")
+
     def leads_a_copy(self, name: LaunchId, asker: Asker) -> bool:
         return False
 
@@ -81,6 +93,7 @@ class StoresLeader:
 class _Following:
     follower: Follower
     context: AgentContext
+    relay: Relay
     stop: Callable[[], object]
     ended_at: float | None = None
 
@@ -96,10 +109,13 @@ class HostedLeaders:
 
     def begin(self, name: LaunchId) -> HostLaunch:
         follower = Follower(name, self._offices, lambda: _party_of(launch))
-        launch = HostLaunch(name, context := AgentContext(self._shared, follower))
+        context = AgentContext(self._shared, follower)
+        relay = Relay(self._offices.objects, name, follower, lambda: context.peer_address)
+        context.tier = ObjectTier(relay, context.reader)
+        launch = HostLaunch(name, context)
         if earlier := self._following.pop(name, None):
             earlier.context.client.close()
-        self._following[name] = _Following(follower, context, self._background.keep_running(follower.run).cancel)
+        self._following[name] = _Following(follower, context, relay, self._background.keep_running(follower.run).cancel)
         return launch
 
     def end(self, name: LaunchId) -> None:
@@ -114,10 +130,21 @@ class HostedLeaders:
         return [token for run in self._offices.tokens for token in self._tokens_of(run)]
 
     def context_for_peer(self, token: str, run: str, launch: LaunchId | None) -> AgentContext:
-        of_run = [name for name in self._following if name.run == run]
-        if not of_run or token not in self._tokens_of(run):
+        if token not in self._tokens_of(run):
             raise AuthenticationError("The caller has not joined that run.")
-        return self._following[launch if launch in of_run else of_run[-1]].context
+        return self._following_of(run, launch).context
+
+    async def help_past_a_key(self, request: PastAKey, connection: Connection) -> Message | None:
+        following = self._following_of(request.launch.run, request.launch)
+        if not isinstance(request, Invite):
+            return await following.relay.serve(request, connection)
+        await following.follower.accept(request)
+        return Done()
+
+    def _following_of(self, run: str, launch: LaunchId | None) -> _Following:
+        if not (of_run := [name for name in self._following if name.run == run]):
+            raise AuthenticationError("The caller has not joined that run.")
+        return self._following[launch if launch in of_run else of_run[-1]]
 
     def leads_a_copy(self, name: LaunchId, asker: Asker) -> bool:
         if asker in (follower := self._following[name].follower).leaders_of_copies:

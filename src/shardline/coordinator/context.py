@@ -76,6 +76,9 @@ class LeaderContext:
         """What lets an agent tell this leader from that of a copy of the store."""
         return None
 
+    async def invite(self, launch: LaunchId, address: str, roster: int) -> None:
+        """Let the agent at this named address call, though the storage may refuse its key."""
+
     async def why_held_is_unknown(self) -> str:
         """Say so for as long as a restore of "held" must wait, since another coordinator knows of the snapshots."""
         return ""

@@ -5,6 +5,7 @@ import contextlib
 from shardline.catalog.run_log import RunLog
 from shardline.errors import AuthenticationError, StorageError, UnavailableError, VersionError
 from shardline.format import RECORD_FORMAT
+from shardline.format.records import Run
 from shardline.format.run_log import Entry
 from shardline.hosting import door
 from shardline.hosting.seats import unpack_seat
@@ -53,6 +54,11 @@ def has_older_job(entry: Entry) -> bool:
     """Whether a job of an earlier release may be running. It could not read a record that we write."""
     writers = (each for each in entry.run.launches if not (each.read_only or each.has_ended))
     return is_of_older_format(entry) and any(each.adopted or each.epoch >= entry.run.writer_epoch for each in writers)
+
+
+def has_newer_job(run: Run, token: str, epoch_if_absent: int) -> bool:
+    ours = next((each.epoch for each in run.launches if each.token == token), epoch_if_absent)
+    return any(each.epoch > ours and not (each.read_only or each.has_ended) for each in run.launches)
 
 
 async def refusal_by_older_job(entry: Entry, passes_silence: bool) -> VersionError | None:

@@ -10,6 +10,7 @@ from shardline.format.parsing import require
 from shardline.format.records import Natural, SaveId
 from shardline.format.segments import Address, RandomId
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
+from shardline.objects.interface import PIECE_BYTES_MAX
 from shardline.plan.restore.fetches import BlockRun
 from shardline.protocol.census import Holding
 from shardline.protocol.coordinator_api import Fingerprints, HostSave, LaunchId, RestoreId, Seconds, SnapshotStatus
@@ -142,7 +143,7 @@ class Asker(msgspec.Struct, frozen=True):
 class AskHolding(Message):
     """A census of a host that does not call the leader. Answered by `Told`.
 
-    It is all that the `roster_token` of one of the run's launches may ask.
+    This and `Invite` are all that the `roster_token` of one of the run's launches may ask.
     """
 
     launch: LaunchId
@@ -154,3 +155,32 @@ class Told(Message):
     host: str = ""
     folder: int | None = None
     """The agent's `LaunchMember.memory_folder`, if nothing of that launch is in this agent or in its folders."""
+    may_be_shut_out: bool = False
+    """Whether the storage fails this agent or the leader that it follows."""
+
+
+class Invite(Message):
+    """A leader's way in for a holder whose key the storage refuses, which can find no leader. Answered by `Done`."""
+
+    launch: LaunchId
+    store: str
+    seat: str
+    token: str
+
+
+class PutSegment(Message):
+    """Store this for a holder whose key is refused (agent/relay.py). Answered by `Done` once it is durable."""
+
+    launch: LaunchId
+    name: str
+    sizes: Annotated[list[Annotated[int, msgspec.Meta(gt=0, le=PIECE_BYTES_MAX)]], msgspec.Meta(min_length=1)]
+    address: str
+    """The holder's."""
+
+
+class GetPiece(Message):
+    """Answered by `Done`, with that piece of a `PutSegment` as its payload."""
+
+    launch: LaunchId
+    name: str
+    number: Natural

@@ -7,7 +7,6 @@ import pytest
 import s3_proxy
 from harness import COMMITTED, tensor_of
 from hosted import Hosted
-from open_bugs import demand, open_bug
 
 from integration.save.test_snapshots import crashing, snapshot
 from shardline.errors import AuthenticationError
@@ -50,22 +49,32 @@ def strand_step_3(store, refused, part="/"):
         assert snapshot(job, 3) == {"held"}
 
 
-ONLY_SAVES = pytest.param("/saves/", 2, marks=open_bug("A leader that may write records but no manifest stays."))
-
-
-@pytest.mark.parametrize(("part", "hosts"), [("/", 2), ("PUT ", 2), ("/", 1), ONLY_SAVES])
+@pytest.mark.parametrize(("part", "hosts"), [("/", 2), ("PUT ", 2), ("/", 1), ("/saves/", 2)])
 def test_a_restart_on_the_job_s_hosts_has_the_snapshot_committed_with_its_key(store, refused, monkeypatch, part, hosts):
     strand_step_3(store, refused, part)
     monkeypatch.setenv("AWS_REGION", NEW)
     with store.launch("run", 2, hosts=hosts) as job:
         step, restored = job.restore_tensor(tensor_of(0))
         assert step == 3 and np.array_equal(restored, tensor_of(3))
-        demand(job.save_tensor(4, tensor_of(4)) == COMMITTED, "the restart cannot commit")
+        assert job.save_tensor(4, tensor_of(4)) == COMMITTED
     assert store.steps("run") == [1, 3, 4]
     if part == "/":
         monkeypatch.setenv("AWS_REGION", OLD)
         with pytest.raises(AuthenticationError):
             store.launch("run", 1, hosts=1)
+
+
+@pytest.mark.parametrize("part", ["/", "PUT ", "/saves/"])
+def test_a_restart_on_other_hosts_uploads_the_snapshot_for_its_holders(store, refused, monkeypatch, part):
+    strand_step_3(store, refused, part)
+    monkeypatch.setenv("AWS_REGION", NEW)
+    with store.launch("run", 2, site="spare") as job:
+        step, restored = job.restore_tensor(tensor_of(0))
+        assert step == 3 and np.array_equal(restored, tensor_of(3))
+        assert job.save_tensor(4, tensor_of(4)) == COMMITTED
+    assert store.steps("run") == [1, 3, 4]
+    store.assert_restores("run", 3, named=True)
+    assert "a restart's" not in store.log("host-0"), "a key was lent"
 
 
 def test_a_job_of_another_run_lends_no_key(store, refused, monkeypatch):

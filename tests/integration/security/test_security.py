@@ -46,7 +46,7 @@ FOR_JOBS = {
         "HostStatus", "Watch", "GetUploadAssignment", "Demand", "GetPages", "Locate", "ListSteps", "Find",
         "ListCheckpoints", "WhichStore", "PutTrace", "GetTrace", "Describe", "GetManifestHeader", "GetOwners",
         "Heartbeat", "Relay", "Progress", "AwaitRescue", "ListHeld", "KeepStep", "StartFrom", "Batch", "FindCombiner",
-        "CheckImport", "Watches", "Summary", "AwaitWatermark",
+        "CheckImport", "FindRelay", "Watches", "Summary", "AwaitWatermark",
         # A job with an archive copies its own checkpoints.
         "GetHistory", "LocateManifest", "OpenCopy", "CommitCopy", "NoteCopy",
         "AskEarlier", "BeginRound", "FollowRound", "NoteOffer", "ReportArchive", "ReportEarlier", "TakeShare",
@@ -54,7 +54,7 @@ FOR_JOBS = {
     "node": {"PutFragment", "GetRecords", "Inspect", "Ping"},
     "agent": {
         "GetBlocks", "IsWarm", "BeginMirror", "PutMirror", "AskHolding", "PassOn", "WhoCombines", "AskTheLeader",
-        "LendPages",
+        "LendPages", "Invite", "PutSegment", "GetPiece",
     },
 }  # fmt: skip
 NOBODY = 65534

@@ -1,11 +1,12 @@
 """A bucket refuses one host's requests, for a moment or for good."""
 
-import contextlib
+import asyncio
 
 import pytest
 
 from shardline.admin.client import until_committed
 from shardline.errors import AuthenticationError, ShardlineError, StorageError
+from shardline.hosting.seats import unpack_seat
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Keep
 from simulation.cases.test_outages import warnings_of
@@ -28,21 +29,51 @@ def refusals(monkeypatch):
     return errors
 
 
-@pytest.mark.parametrize(("expires", "step"), [(False, 2), (True, 1)])
-def test_a_restart_on_other_hosts_gives_the_snapshot_up_aloud_if_its_holders_key_has_expired(refusals, expires, step):
+@pytest.mark.parametrize("is_held", [False, True])
+@pytest.mark.parametrize("fate", ["dies", "hangs", "loses its leader", "outlives a restart"])
+def test_a_restart_on_other_hosts_gets_and_commits_the_snapshot_of_a_job_whose_key_has_expired(refusals, fate, is_held):
     async def script(story):
         actions = Action("restore"), Action("save"), Action("snapshot"), Action("save", 9999)
         job = story.job(*actions, ranks=2, hosts=(old := ["host0", "host1"]))
         await story.until(lambda: job.outcomes.count("held") == 2, 20, "the snapshot")
-        refusals.update(dict.fromkeys(old * expires, AuthenticationError("The key has expired.")))
-        job.kill()
-        await story.finish(restart := story.job(Action("restore"), hosts=["host2"], timeout=600), 700)
-        assert story.restored(restart) == [step]
-        assert bool(warnings_of(story.cluster, restart)) == expires == (story.cluster.loop.now > 300)
+        refusals.update(dict.fromkeys(old, AuthenticationError("The key has expired.")))
+        if fate == "hangs":
+            for worker in story.processes_on(*old):
+                worker.pause() if worker.name.startswith(job.launch.name) else None
+        else:
+            job.kill()
+        if fate == "loses its leader":
+            story.cluster.power_off(unpack_seat(story.entry.seat).host)
+        if fate == "outlives a restart":
+            story.job(Action("restore"), hosts=["host3"])
+            await story.until(lambda: story.entry.term == 2, 60, "the takeover")
+            story.cluster.power_off("host3")
+        await asyncio.sleep(5)
+        restart = story.job(Action("restore", is_held=is_held), Action("save", 60), hosts=["host2"])
+        await story.until(lambda: 2 in story.steps(), 60, "the rescue")
+        await story.finish(restart, 100)
+        assert story.restored(restart) == [2] and story.steps()[-1] == 3
+        assert not warnings_of(story.cluster, restart)
 
-    # An expired key is beyond the fault model, so the checker has no excuse for it.
-    with pytest.raises(AssertionError, match="fifth promise") if expires else contextlib.nullcontext():
-        tell(script, hosts=3)
+    tell(script, hosts=4)
+
+
+def test_a_restart_takes_the_lead_from_a_dead_job_s_agent_that_may_write_only_records(monkeypatch):
+    async def script(story):
+        async def put_or_refuse(connection, name, *rest):
+            if connection._process.machine == "host0":
+                raise AuthenticationError("This key may write no saves.")
+            await put(connection, name, *rest)
+
+        job = story.job(Action("restore"), Action("save"), Action("save", 9999), hosts=["host0"])
+        await story.until(lambda: "committed" in job.outcomes, 20, "the commit")
+        put = _Connection.put
+        monkeypatch.setattr(_Connection, "put", put_or_refuse)
+        job.kill()
+        await story.commit(2, seconds=10, hosts=["host1"])
+        assert story.steps() == [2, 3]
+
+    tell(script)
 
 
 @pytest.mark.parametrize("is_full", [False, True])

@@ -26,6 +26,7 @@ from shardline.protocol.peer_api import AskHolding, Told
 from shardline.protocol.summaries import AlikeWatches
 from shardline.rpc.auth.tokens import roster_token
 from shardline.rpc.client import Client
+from shardline.rpc.config import named
 from shardline.runtime import clock
 from shardline.runtime.tasks import run_all
 
@@ -149,7 +150,12 @@ class Census:
             for each in await run_all((self._ask(*each) for each in near), len(near) or 1)
             if isinstance(each, Told)
         ]
+        shut_out = {
+            at for at, each in zip(rosters, replies, strict=True) if isinstance(each, Told) and each.may_be_shut_out
+        }
         for host in (each for each in away if each.address in rosters):
+            if host.address in shut_out and host.agent:
+                await self._context.invite(self._launch, named(host.agent, host.address), rosters[host.address])
             heirs = (each for each in told if each.host == host.name and each.folder is not None)
             if host.address in dead and any(host.folder in (0, each.folder) for each in heirs):
                 self._emptied.setdefault(host, clock.now())

@@ -21,6 +21,8 @@ class Host(NamedTuple):
     rack: str
     folder: int
     """As in `LaunchMember.memory_folder`."""
+    agent: str = ""
+    """The name of its agent's key. Another process may have that address by now."""
 
 
 def recorded(launch: Launch) -> tuple[Host, ...]:

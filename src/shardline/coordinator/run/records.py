@@ -21,7 +21,8 @@ from shardline.coordinator.records.interface import CALLER_SECONDS, copy_of
 from shardline.errors import AuthenticationError, InvalidInputError, ShardlineError, StorageError, UnavailableError
 from shardline.format.records import Launch, Run
 from shardline.format.run_log import Entry
-from shardline.hosting.visiting import refusal_by_older_job
+from shardline.hosting.seats import unpack_seat
+from shardline.hosting.visiting import has_newer_job, refusal_by_older_job
 from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.agent_api import STORAGE_FAILS
 from shardline.runtime import clock
@@ -56,6 +57,8 @@ class LogRecords:
             run_log.attempt = self._insist
         self._error: ShardlineError | None = None
         """That of the request which is being repeated."""
+        self._refusals: list[AuthenticationError] = []
+        """Those of the requests for saves that wait for another leader."""
         self._turn_seconds = 0.0
         """How long the last turn took."""
         self._lock = asyncio.Lock()
@@ -81,7 +84,7 @@ class LogRecords:
     @property
     def is_stuck(self) -> bool:
         """Whether the storage has failed it for so long, or so plainly, that another host should try."""
-        return self._error is not None or self.seconds_waited > _HUNG_SECONDS
+        return bool(self._error or self._refusals) or self.seconds_waited > _HUNG_SECONDS
 
     @property
     def look_seconds(self) -> float:
@@ -115,13 +118,28 @@ class LogRecords:
         return [each for each in others if rules.may_have_staged_work(run, each) or rules.has_left_unsaved(run, each)]
 
     def hindrance(self) -> str:
-        why = str(self._error or f"The storage at {self._log.objects.address} is slow, or does not answer.")
+        slow = f"The storage at {self._log.objects.address} is slow, or does not answer."
+        why = str(self._error or next(iter(self._refusals), slow))
         return f"{STORAGE_FAILS} {why}" if self.is_stuck else why if self.seconds_waited > CALLER_SECONDS else ""
 
     def end(self, failure: ShardlineError) -> None:
         if not self.ended.is_set():
             self.failure = failure
             self.ended.set()
+
+    async def yield_if_refused(self, call: Callable[[], Awaitable[T]]) -> T:
+        """A key may be good for records and not for saves. A newer job may have a better one, so it must take over."""
+        while True:
+            try:
+                return await call()
+            except AuthenticationError as refusal:
+                seat = unpack_seat(self.entry.seat)
+                if not (self.is_leader and seat and has_newer_job(self.entry.run, seat.launch, 0)):
+                    raise
+                self._refusals.append(refusal)
+                asyncio.get_running_loop().call_later(2 * _REPEAT_SECONDS, self._refusals.remove, refusal)
+            await asyncio.sleep(_REPEAT_SECONDS)
+            self._require_going_on()
 
     async def confirm(self) -> None:
         if self.is_stuck:

@@ -7,15 +7,15 @@ from shardline.limits import RESCUE_PATIENCE_SECONDS
 from shardline.objects.interface import Objects
 from shardline.objects.patient import Patient
 from shardline.protocol.coordinator_api import NodeSet
-from shardline.tiers.interface import Source
+from shardline.tiers.interface import Reader, Source
 from shardline.tiers.objects.reader import ObjectReader
 from shardline.tiers.objects.writer import ObjectWriter
 from shardline.tiers.stats import NodeStats
 
 
 class ObjectTier:
-    def __init__(self, objects: Objects) -> None:
-        self.reader = ObjectReader(objects)
+    def __init__(self, objects: Objects, reader: Reader | None = None) -> None:
+        self.reader = reader or ObjectReader(objects)
         self.for_saves = Patient(objects, RESCUE_PATIENCE_SECONDS)
         """A restore repeats a read that has failed, but an error in a save fails the save. So that waits far longer."""
 
