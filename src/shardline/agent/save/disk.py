@@ -12,7 +12,7 @@ import os
 import shutil
 import threading
 from collections.abc import Callable
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 import numpy as np
@@ -48,6 +48,24 @@ class Disk:
         self.buffers = Buffers(_WRITES_AT_ONCE // 2, DISK_PIECE_BYTES)
         """For mirrors, on their way from a link to the disk."""
         self._unawaited: set[asyncio.Future[None]] = set()
+        self._overdue: asyncio.Future[Any] | None = None
+
+    @property
+    def is_hung(self) -> bool:
+        return self._overdue is not None and not self._overdue.done()
+
+    async def call(self, job: Callable[..., T], *arguments: object) -> T:
+        """While an earlier call hangs, this fails at once, so that snapshots go on without the disk."""
+        if not self.is_hung:
+            future = asyncio.get_running_loop().run_in_executor(_threads, job, *arguments)
+            future.add_done_callback(lambda done: done.exception())  # its caller may have gone
+            try:
+                if (await asyncio.wait([future], timeout=DISK_HUNG_SECONDS))[0]:
+                    return future.result()
+                self._overdue = future
+            finally:
+                del future  # It holds its error, whose traceback holds this frame. That cycle would keep the arenas.
+        raise OSError(errno.EIO, f"The disk has not answered for {DISK_HUNG_SECONDS:g} s")
 
     def begin(self, job: Callable[[], None]) -> None:
         """Only `close` waits for it."""
@@ -90,12 +108,13 @@ class DiskCopy:
             self.content = OnDisk(files.open_file(home.path / files.BYTES), np.array([[0, 0, size]], np.int64))
             return shutil.disk_usage(home.path).total
 
+        self._is_removed |= self._disk.is_hung  # Nothing is made then, so no removal need queue behind that call.
         self._disk.wear.add(size, await self._change(create))
         self._disk.begin(self._disk.wear.store)
 
     async def write(self, address: int, size: int, buffer: memoryview) -> None:
         """The buffer is aligned, and has room for whole pages."""
-        await _on_disk(self._write, address, buffer[: round_up(size)])
+        await self._disk.call(self._write, address, buffer[: round_up(size)])
 
     async def fill(self, source: InMemory) -> None:
         def write(address: int) -> None:
@@ -104,7 +123,9 @@ class DiskCopy:
             source.copy_to(_of_thread.buffer, address, size := min(DISK_PIECE_BYTES, source.size - address))
             self._write(address, _of_thread.buffer[: round_up(size)])
 
-        await run_all((_on_disk(write, each) for each in range(0, source.size, DISK_PIECE_BYTES)), _WRITES_AT_ONCE)
+        await run_all(
+            (self._disk.call(write, each) for each in range(0, source.size, DISK_PIECE_BYTES)), _WRITES_AT_ONCE
+        )
         if source.is_overwritten:
             raise CopyLostError(TAKEN)
 
@@ -133,8 +154,9 @@ class DiskCopy:
                 self.home = self._file = None
                 vars(self).pop("content", None)
 
-        self._is_removed = True
-        self._disk.begin(remove)
+        if not self._is_removed:
+            self._is_removed = True
+            self._disk.begin(remove)
 
     def _write(self, address: int, pages: memoryview) -> None:
         if (file := self._file) and not self._is_removed:
@@ -149,15 +171,7 @@ class DiskCopy:
                     raise OSError(errno.ENOENT, "The part has been dropped")
                 return job()
 
-        return await _on_disk(change)
-
-
-async def _on_disk(job: Callable[..., T], *arguments: object) -> T:
-    try:
-        async with asyncio.timeout(DISK_HUNG_SECONDS):
-            return await asyncio.get_running_loop().run_in_executor(_threads, job, *arguments)
-    except TimeoutError:
-        raise OSError(errno.EIO, f"The disk has not answered for {DISK_HUNG_SECONDS:g} s") from None
+        return await self._disk.call(change)
 
 
 def _is_in_memory(fd: int) -> bool:

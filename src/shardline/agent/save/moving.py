@@ -98,6 +98,8 @@ class Mover:
             wanted = [each for each in own if each is self._newest()]
             for other in (each for each in (*own, *mirrors) if each.writing and each not in wanted):
                 other.stop_writing()
+        elif is_leaving and self._disk.is_local and (newest := self._newest()):
+            wanted += [each for each in mirrors if each.attempt == newest.attempt]
         for part in wanted:
             if self._disk.folder and not (part.disk_copy or part.writing or part.is_unwritable):
                 self._begin(part, self._disk.folder)
@@ -140,7 +142,7 @@ class Mover:
         footing: Footing,
     ) -> list[HostSaveState]:
         """Let the workers overwrite a snapshot that is only staged, or else return the parts that must move."""
-        in_memory = [each for each in decided if each.has_memory]
+        in_memory = [each for each in decided if each.has_memory and not each.is_yielded]
         newest = in_memory[-1]
         is_needed = newest.attempt == uploaded or (newest in wanted and not newest.is_unwritable) or newest.writing
         status = statuses[newest.attempt]
