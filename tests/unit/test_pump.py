@@ -95,6 +95,22 @@ def test_a_payload_arrives_in_any_parts(cuts, is_clear):
     assert b"".join(parts) == data
 
 
+def test_a_long_message_that_has_arrived_is_read_in_a_few_turns(monkeypatch):
+    """A part of it may end a few bytes into a record."""
+    turns, turn = [], pump.Inflow.turn
+    monkeypatch.setattr(pump.Inflow, "turn", lambda self, patient: turns.append(self) or turn(self, patient))
+
+    async def main():
+        with connected() as (near, far):
+            await secure(near, far)
+            message = Failure("", "x" * 200_000)
+            receiving = far.receive(msgspec.msgpack.Decoder(Failure))
+            assert (await asyncio.gather(near.send(message), receiving))[1] == message
+
+    asyncio.run(main())
+    assert len(turns) < 50
+
+
 def test_a_record_that_crawls_is_no_silence():
     async def main():
         with connected() as (near, far):

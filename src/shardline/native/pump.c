@@ -211,10 +211,10 @@ static int refill(Link *link, int most) {
 }
 
 /* Reads at most one record, so it never takes a clear payload for one. Reads the socket at most once, so a peer that
- * sends only key updates cannot keep the event loop here. */
+ * sends only key updates cannot keep the event loop here. Even the last byte that is wanted needs all of its record. */
 static int open_record(Link *link, char *into, int most, int64_t wanted) {
     if (!has_pending(link)) {
-        int size = refill(link, sealed_size(wanted));
+        int size = refill(link, sealed_size(wanted < RECORD_BYTES ? RECORD_BYTES : wanted));
         if (size < 0) return size;
     }
     int size = openssl.SSL_read(link->session, into, most);
