@@ -322,8 +322,12 @@ INLINE void measure_runs(Meter *meter, const uint8_t *bytes, int64_t size) {
 }
 
 #ifdef __x86_64__
+/* A square that underflows is too small to matter, and takes Intel's processors thirty times as long unless it is flushed. */
 __attribute__((target("avx2,fma"))) static void measure_with_avx2(Meter *meter, const uint8_t *bytes, int64_t size) {
+    const unsigned usual = _mm_getcsr();
+    _mm_setcsr(usual | _MM_FLUSH_ZERO_ON);
     measure_runs(meter, bytes, size);
+    _mm_setcsr(usual);
 }
 #endif
 
