@@ -11,6 +11,7 @@ import pytest
 
 from shardline import InvalidInputError, Shard
 from shardline.agent.save.host_layout import HostLayout
+from shardline.agent.save.upload import _unpack_bits
 from shardline.coordinator.launch.planner import make_plan
 from shardline.format.tables import unpack_layout
 from shardline.plan import layout
@@ -46,7 +47,7 @@ def stored(arrays: Sequence[Any], replicas: int, per_host: int, damaged: int | N
         for rows in host.batches(host.may_have_copies(size)):
             host.add_fingerprints(found, [copies[rank].arena for rank in host.ranks], rows)
         reports.append(host.report(found))
-        boxes = host._boxes[np.flatnonzero(share.uploads)]
+        boxes = host._boxes[np.flatnonzero(_unpack_bits(share.uploads, len(host)))]
         for rank in boxes.rank[boxes.itemsize == 4].tolist():
             owned = owned_parts(unpack_layout(copies[rank].layout))
             (part,) = (tuple(map(slice, owned.lo[row], owned.hi[row])) for row in np.flatnonzero(owned.itemsize == 4))

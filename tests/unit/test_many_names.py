@@ -13,6 +13,7 @@ from hypothesis import strategies as st
 
 from shardline import PerRank, Shard
 from shardline.agent.save.host_layout import HostLayout
+from shardline.agent.save.upload import _unpack_bits
 from shardline.coordinator.launch.planner import make_plan
 from shardline.errors import DataLossError, InvalidInputError, UnavailableError
 from shardline.format.tables import pack_host_layout, unpack_host_layouts, unpack_layout
@@ -54,7 +55,7 @@ def verdict(copies: list[Copy], per_host: int) -> list[str] | str:
         plan = make_plan(b"", {host.digest: host.layout for host in hosts})
         for host, share in zip(hosts, plan.assignments.values(), strict=True):
             found = host.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in host.ranks])
-            rows = np.concatenate(host.batches(np.pad(share.hashes, (0, len(host) - len(share.hashes)))))
+            rows = np.concatenate(host.batches(_unpack_bits(share.hashes, len(host))))
             host.add_fingerprints(found, [copies[rank].arena for rank in host.ranks], rows)
             reports.append(host.report(found))
     except InvalidInputError as error:

@@ -18,6 +18,7 @@ from layouts import Case, cases, tiling
 from shardline import Shard
 from shardline.agent.save.host_layout import HostLayout
 from shardline.agent.save.sealed import InMemory
+from shardline.agent.save.upload import _unpack_bits
 from shardline.coordinator.launch.planner import make_plan
 from shardline.format.lookup import Lookup
 from shardline.format.manifest import Index, build_index
@@ -52,7 +53,7 @@ def save_in_memory(states: Sequence[Any]) -> tuple[Index, dict[int, bytes]]:
     for ranks, packing, share in zip(hosts, packings, plan.assignments.values(), strict=True):
         arenas = [copies[rank].arena for rank in ranks]
         found = packing.samples([copies[rank].make(time.monotonic() + 600) or b"" for rank in ranks])
-        uploads, hashes = (np.pad(each, (0, len(packing) - len(each))) for each in (share.uploads, share.hashes))
+        uploads, hashes = (_unpack_bits(each, len(packing)) for each in (share.uploads, share.hashes))
         for rows in packing.batches(hashes):
             packing.add_fingerprints(found, arenas, rows)
         reports.append(packing.report(found))

@@ -18,9 +18,11 @@ from shardline.format.parsing import parse, require
 from shardline.format.segments import Segment
 from shardline.format.tables import pack_table, pack_with_tensors, unpack_table, unpack_with_tensors
 from shardline.limits import DIMENSIONS_MAX
-from shardline.plan.boxes import Ints, Tensor, expand, run_starts, shapes_of
+from shardline.native.deflate import deflate
+from shardline.plan.boxes import Ints, Tensor, expand, run_starts
 from shardline.plan.index import Bucketing, Listings, choose_bucketing, list_chunks
 from shardline.plan.save import Chunks
+from shardline.plan.tensors import Tensors
 
 _TENSORS_PER_PAGE = 512
 _CHUNKS_PER_PAGE = 2048
@@ -126,17 +128,17 @@ _SEGMENTS_OFFSET = 2
 """After the format's version, and the byte with which msgpack begins a short array."""
 
 
-def build_index(tensors: list[Tensor], chunks: Chunks) -> Index:
-    bucketing = choose_bucketing(chunks, shapes_of(tensors, chunks.dimensions))
+def build_index(tensors: Tensors, chunks: Chunks) -> Index:
+    bucketing = choose_bucketing(chunks, tensors.shapes(chunks.dimensions))
     index = Index(Root(chunks.dimensions, [], [], []), [])
     for start in range(0, len(tensors), _TENSORS_PER_PAGE):
         rows = slice(start, start + _TENSORS_PER_PAGE)
-        index.root.first_names.append(tensors[start].name)
-        index.pages.append(pack_with_tensors(tensors[rows], bucketing[rows]))
+        index.root.first_names.append(tensors.names[start])
+        index.pages.append(pack_with_tensors(tensors[rows], bucketing[rows], deflate))
     for page in list_chunks(chunks, bucketing, _CHUNKS_PER_PAGE):
         index.root.first_keys.append(int(page.key[0]))
         index.root.last_keys.append(int(page.key[-1]))
-        index.pages.append(pack_table(page))
+        index.pages.append(pack_table(page, deflate))
     return index
 
 

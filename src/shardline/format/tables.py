@@ -2,9 +2,11 @@
 
 import math
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import fields
+from functools import partial
 from itertools import accumulate
+from operator import itemgetter
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -12,18 +14,22 @@ import numpy as np
 
 from shardline.format.parsing import inflate, parse, require
 from shardline.limits import DIMENSIONS_MAX, MIB, SMALL_COPY_BYTES, WORLD_SIZE_MAX
-from shardline.plan.boxes import Table, Tensor, product
+from shardline.plan.batches import batched_by_size
+from shardline.plan.boxes import Table, Tensor, distinct, product
 from shardline.plan.bundles import Bundle, BundledLayout, Contents
 from shardline.plan.layout import Holdings, Layout, sizes_of
 from shardline.plan.series import Series, take_series
+from shardline.plan.tensors import Tensors
 
 T = TypeVar("T", bound=Table)
+Compress = Callable[[bytes | memoryview], bytes]
 
 TABLE_BYTES_MAX = 256 * MIB
 """The limit on an unpacked table. It allows a host three million boxes."""
 _BOX_BYTES_MAX, _LAYOUT_BYTES_MAX = 1 << 41, 1 << 56
 """Small enough that cutting boxes up and laying them end to end cannot overflow."""
 _TENSORS_MAX = 1 << 21
+_CHECKED_BYTES = MIB
 _Tensors = Annotated[list[Tensor], msgspec.Meta(max_length=_TENSORS_MAX)]
 _Rank = Annotated[int, msgspec.Meta(ge=0, lt=WORLD_SIZE_MAX)]
 _Number = Annotated[int, msgspec.Meta(ge=0, lt=1 << 31)]
@@ -37,26 +43,47 @@ class _Packed(msgspec.Struct, array_like=True):
     deltas: bytes
 
 
+class _Columns(msgspec.Struct, array_like=True):
+    """See `Tensors`. The kinds have no names, and `kind` is an array of int32."""
+
+    names: Annotated[list[str], msgspec.Meta(max_length=_TENSORS_MAX)]
+    kinds: _Tensors
+    kind: bytes
+
+
 class _PackedLayout(msgspec.Struct, array_like=True):
-    tensors: msgspec.Raw
+    """Only its fields are compressed, so that the leader need not inflate those that it knows."""
+
+    tensors: bytes
     table: bytes
     bundles: Annotated[list[tuple[_Ranks, bytes]], msgspec.Meta(max_length=_TENSORS_MAX)] = []
-    series: Annotated[list[tuple[_Number, _Rank, _Number, bytes]], msgspec.Meta(max_length=_TENSORS_MAX)] = []
+    series: Annotated[list[tuple[_Number, _Rank, _Number, _Number]], msgspec.Meta(max_length=_TENSORS_MAX)] = []
+    """The last number of each is a position in `series_layouts`."""
+    series_layouts: list[tuple[bytes, bytes]] = []
 
 
 _PACKED = msgspec.msgpack.Decoder(_Packed)
 _TENSORS_AND_TABLE = msgspec.msgpack.Decoder(tuple[_Tensors, bytes])
 _PACKED_LAYOUT = msgspec.msgpack.Decoder(_PackedLayout)
-_TENSORS = msgspec.msgpack.Decoder(_Tensors)
+_COLUMNS = msgspec.msgpack.Decoder(_Columns)
 _CONTENTS = msgspec.msgpack.Decoder(Contents)
 
 
-def pack_table(table: Table) -> bytes:
+_compress = partial(zlib.compress, level=1)
+_squeeze = partial(zlib.compress, level=6)
+"""For a host's layout, which is packed once, and of which the leader gets thousands."""
+
+
+def pack_table(table: Table, compress: Compress = _compress) -> bytes:
     columns = table.columns()
+    lines = [line for column in columns for line in (column.T if column.ndim == 2 else [column])]
     # Neighbouring boxes are alike, so the differences between rows compress to almost nothing.
-    deltas = np.diff(np.vstack([column.T for column in columns]), prepend=0)
+    values = np.concatenate(lines, dtype="<i8")
+    deltas, rows = np.empty_like(values), len(table)
+    np.subtract(values[1:], values[:-1], out=deltas[1:])
+    deltas[:: rows or 1] = values[:: rows or 1]
     widths = [column.shape[1] if column.ndim == 2 else 0 for column in columns]
-    return msgspec.msgpack.encode(_Packed(len(table), widths, zlib.compress(deltas.astype("<i8").tobytes(), 1)))
+    return msgspec.msgpack.encode(_Packed(rows, widths, compress(deltas.data)))
 
 
 def unpack_table(kind: type[T], data: bytes, most_bytes: int = TABLE_BYTES_MAX) -> T:
@@ -84,8 +111,8 @@ def load_columns(kind: type[T], columns: list[tuple[int, bytes]], dimensions: in
     return kind(*(array.reshape(shape) for array, shape in zip(arrays, shapes, strict=True))).as_int64()
 
 
-def pack_with_tensors(tensors: list[Tensor], table: Table) -> bytes:
-    return zlib.compress(msgspec.msgpack.encode((tensors, pack_table(table))), 1)
+def pack_with_tensors(tensors: Iterable[Tensor], table: Table, compress: Compress = _compress) -> bytes:
+    return compress(msgspec.msgpack.encode((list(tensors), pack_table(table, compress))))
 
 
 def unpack_with_tensors(kind: type[T], data: bytes) -> tuple[list[Tensor], T]:
@@ -97,25 +124,43 @@ def pack_layout(layout: Layout) -> bytes:
     return pack_with_tensors(layout.tensors, layout.boxes)
 
 
-def pack_host_layout(layout: BundledLayout) -> bytes:
-    bundles = [(ranks, zlib.compress(msgspec.msgpack.encode(contents), 1)) for ranks, contents in layout.bundles]
-    rest, taken = take_series(layout)
-    series = [(*each[:-1], pack_layout(each.layout)) for each in taken]
-    return zlib.compress(msgspec.msgpack.encode((rest.tensors, pack_table(rest.boxes), bundles, series)), 1)
+def pack_host_layout(host: Layout) -> bytes:
+    bundles = host.bundles if isinstance(host, BundledLayout) else ()
+    packed = [(ranks, _compress(msgspec.msgpack.encode(contents))) for ranks, contents in bundles]
+    rest, taken = take_series(host)
+    layouts, numbers = distinct(_in_columns(each.layout) for each in taken)
+    series = [(*each[:-1], number) for each, number in zip(taken, numbers.tolist(), strict=True)]
+    return msgspec.msgpack.encode((*_in_columns(rest), packed, series, layouts))
+
+
+def _in_columns(layout: Layout) -> tuple[bytes, bytes]:
+    tensors = Tensors.of(layout.tensors)
+    kinds = [Tensor("", *each) for each in tensors.kinds]
+    columns = _Columns(tensors.names, kinds, tensors.kind.astype("<i4").tobytes())
+    return _squeeze(msgspec.msgpack.encode(columns)), pack_table(layout.boxes, _squeeze)
 
 
 def unpack_layout(data: bytes) -> Layout:
-    return _checked(*unpack_with_tensors(Holdings, data))
+    _check([layout := Layout(*unpack_with_tensors(Holdings, data))])
+    return layout
 
 
 def unpack_host_layouts(hosts: Iterable[bytes]) -> Iterator[BundledLayout]:
-    """Decode only once what the hosts have in common. A plain layout passes for that of a host with no bundles."""
-    known, known_series = dict[bytes, Contents](), dict[bytes, tuple[Layout, int, int]]()
-    last_names, tensors = b"", list[Tensor]()
+    """Decode only once what the hosts have in common. Small hosts are checked together, which takes fewer calls."""
+    for batch in batched_by_size(_unchecked(hosts), itemgetter(1), _CHECKED_BYTES):
+        _check(layouts := [layout for layout, _ in batch])
+        yield from layouts
+
+
+def _unchecked(hosts: Iterable[bytes]) -> Iterator[tuple[BundledLayout, int]]:
+    """Each comes with the bytes that it has unpacked to."""
+    known, known_series = dict[bytes, Contents](), dict[tuple[bytes, bytes], tuple[Layout, int, int]]()
+    last_names, tensors = None, Tensors.of([])
     for data in hosts:
-        packed, room, rows = parse(_PACKED_LAYOUT, inflate(data, TABLE_BYTES_MAX)), TABLE_BYTES_MAX, 0
-        if (names := bytes(packed.tensors)) != last_names:
-            last_names, tensors = names, parse(_TENSORS, names)
+        packed, room, rows = parse(_PACKED_LAYOUT, data), TABLE_BYTES_MAX, 0
+        if packed.tensors != last_names:
+            room -= len(plain := inflate(packed.tensors, room))
+            last_names, tensors = packed.tensors, _unpack_tensors(plain)
         for _, contents in packed.bundles:
             if contents not in known:
                 room -= len(plain := inflate(contents, room))
@@ -123,25 +168,40 @@ def unpack_host_layouts(hosts: Iterable[bytes]) -> Iterator[BundledLayout]:
             rows += len(known[contents].tensors)
             require(rows <= _TENSORS_MAX, "a host's bundles are too large")
         bundles = [Bundle(ranks, known[contents]) for ranks, contents in packed.bundles]
-        boxes, series, size = _checked(tensors, unpack_table(Holdings, packed.table)).boxes, list[Series](), 0
-        for position, rank, replica, alike in packed.series:
-            if alike not in known_series:
-                room -= len(plain := inflate(alike, max(room, 0)))
-                known_series[alike] = _unpack_series(plain, room)
-                room -= sum(column.nbytes for column in known_series[alike][0].boxes.columns())
-            layout, replicas, own_size = known_series[alike]
+        boxes, series, size, last = unpack_table(Holdings, packed.table), list[Series](), 0, 0
+        length = len(boxes)
+        for position, rank, replica, number in packed.series:
+            require(number < len(packed.series_layouts), "a series has no layout")
+            if (found := known_series.get(alike := packed.series_layouts[number])) is None:
+                names, table = alike
+                room -= len(plain := inflate(names, max(room, 0)))
+                known_series[alike] = found = _unpack_series(plain, table, room)
+                room -= _size_of(found[0].boxes)
+            layout, replicas, own_size = found
             size += own_size
-            is_in_place = (series[-1].position if series else 0) <= position <= len(boxes)
+            is_in_place = last <= (last := position) <= length
             require(is_in_place and replica < replicas and size <= _LAYOUT_BYTES_MAX, "a series does not fit its host")
             series.append(Series(position, rank, replica, layout))
-        yield BundledLayout(tensors, boxes, bundles, series)
+        yield BundledLayout(tensors, boxes, bundles, series), len(data) + _size_of(boxes) + TABLE_BYTES_MAX - room
 
 
-def _unpack_series(data: bytes, room: int) -> tuple[Layout, int, int]:
+def _size_of(table: Table) -> int:
+    return sum(column.nbytes for column in table.columns())
+
+
+def _unpack_tensors(data: bytes) -> Tensors:
+    columns = parse(_COLUMNS, data)
+    require(len(columns.kind) == 4 * len(columns.names), "a tensor lacks its kind")
+    kind = np.frombuffer(columns.kind, "<u4").astype(np.int64)
+    require(not columns.names or kind.max() < len(columns.kinds), "a tensor has a kind out of range")
+    return Tensors(columns.names, [(each.dtype, each.shape) for each in columns.kinds], kind)
+
+
+def _unpack_series(names: bytes, table: bytes, room: int) -> tuple[Layout, int, int]:
     """Also return the fewest replicas that any of its boxes has, and the size of them all."""
-    tensors, table = parse(_TENSORS_AND_TABLE, data)
-    boxes = (layout := _checked(tensors, unpack_table(Holdings, table, room))).boxes
-    require(0 < len(tensors) <= len(boxes) and not (boxes.rank | boxes.replica).any(), "a series is not well formed")
+    _check([layout := Layout(_unpack_tensors(names), boxes := unpack_table(Holdings, table, room))])
+    is_plain = not (boxes.rank | boxes.replica).any()
+    require(0 < len(layout.tensors) <= len(boxes) and is_plain, "a series is not well formed")
     return layout, int(boxes.replicas.min()), int(sizes_of(boxes).sum())
 
 
@@ -154,15 +214,16 @@ def _unpack_contents(data: bytes) -> Contents:
     return contents
 
 
-def _checked(tensors: list[Tensor], boxes: Holdings) -> Layout:
+def _check(layouts: Sequence[Layout]) -> None:
     """Whether boxes fit their tensors is left to the planner, which can check all hosts' at once."""
+    boxes = Holdings.concatenate([each.boxes for each in layouts]) if layouts[1:] else layouts[0].boxes
     if len(boxes):
         lowest = min(column.min() for column in boxes.columns())
-        require(lowest >= 0 and boxes.tensor.max() < len(tensors), "a box has a number out of range")
+        tensors = np.repeat([len(each.tensors) for each in layouts], [len(each.boxes) for each in layouts])
+        require(lowest >= 0 and (boxes.tensor < tensors).all(), "a box has a number out of range")
         require(boxes.rank.max() < WORLD_SIZE_MAX and boxes.replicas.max() < 1 << 31, "a box has too many holders")
         extents = boxes.hi - boxes.lo
         require(extents.min() > 0 and (boxes.replica < boxes.replicas).all(), "a box is empty, or is no replica")
         with np.errstate(over="ignore"):
             sizes = product(extents.astype(np.float64)) * np.maximum(boxes.itemsize, 1)
         require(sizes.max() <= _BOX_BYTES_MAX and sizes.sum() <= _LAYOUT_BYTES_MAX, "a box is larger than 2 TiB")
-    return Layout(tensors, boxes)

@@ -19,6 +19,9 @@ H = TypeVar("H", bound=Hashable)
 Ints = NDArray[np.int64]
 Mask = NDArray[np.bool_]
 
+BOXES_AT_ONCE = 1 << 15
+"""This many boxes fit in the CPU's cache, and need no fresh memory however large the job is."""
+
 OUTLINE = "shardline_outline-"
 """Begins the key of an entry that Shardline saves for itself."""
 OWN_COPIES = f"{OUTLINE}own-copies"
@@ -57,7 +60,7 @@ class Table:
         return list(vars(self).values())
 
     def __len__(self) -> int:
-        return len(self.columns()[0])
+        return len(next(iter(self.__dict__.values())))
 
     def __getitem__(self, rows: Ints | Mask | slice) -> Self:
         if isinstance(rows, slice):
@@ -151,8 +154,13 @@ def starts_of(sizes: Ints) -> Ints:
 
 def expand(first: Ints, counts: Ints) -> tuple[Ints, Ints]:
     """List every member of the ranges [first, first + counts): the range it is in, and its value."""
-    owner = np.repeat(np.arange(len(first)), counts)
-    return owner, np.arange(len(owner)) + np.repeat(first - starts_of(counts), counts)
+    return np.repeat(np.arange(len(first)), counts), members_of(first, counts)
+
+
+def members_of(first: Ints, counts: Ints) -> Ints:
+    members: Ints = np.repeat(first - starts_of(counts), counts)
+    members += np.arange(len(members))
+    return members
 
 
 def run_starts(*sorted_columns: Ints) -> Mask:

@@ -10,8 +10,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from shardline.plan.boxes import Boxes, Ints, Table, expand
-from shardline.plan.save import BOXES_AT_ONCE, Chunks
+from shardline.plan.boxes import BOXES_AT_ONCE, Boxes, Ints, Table, expand
+from shardline.plan.save import Chunks
 
 _CHUNKS_PER_BUCKET = 8
 
@@ -33,34 +33,42 @@ class Listings(Chunks):
 
 
 def choose_bucketing(chunks: Chunks, shapes: Ints) -> Bucketing:
+    """The chunks are in order of tensor."""
     tensors = np.arange(len(shapes))
     counts = np.bincount(chunks.tensor, minlength=len(shapes))
-    extents = [
-        np.bincount(chunks.tensor, hi - lo, len(shapes)) for lo, hi in zip(chunks.lo.T, chunks.hi.T, strict=True)
-    ]
-    fineness = shapes * counts[:, None] / np.maximum(np.column_stack(extents), 1)
-    axis = fineness.argmax(axis=1)
+    extents = np.zeros(shapes.shape)
+    for start in range(0, len(chunks), BOXES_AT_ONCE):
+        some = chunks[start : start + BOXES_AT_ONCE]
+        for axis, sides in enumerate((some.hi - some.lo).T):
+            sums = np.bincount(some.tensor - (first := some.tensor[0]), sides)
+            extents[first : first + len(sums), axis] += sums
+    fineness = shapes * counts[:, None] / np.maximum(extents, 1)
+    axes = fineness.argmax(axis=1)
     # No narrower than the mean chunk, which bounds the listings at about twice the chunks.
-    most = np.maximum(np.minimum(fineness[tensors, axis], counts / _CHUNKS_PER_BUCKET), 1)
+    most = np.maximum(np.minimum(fineness[tensors, axes], counts / _CHUNKS_PER_BUCKET), 1)
     buckets = 1 << np.log2(most).astype(np.int64)
-    return Bucketing(axis, np.maximum(-(-shapes[tensors, axis] // buckets), 1), buckets)
+    return Bucketing(axes, np.maximum(-(-shapes[tensors, axes] // buckets), 1), buckets)
 
 
 def bucket_keys(boxes: Boxes, bucketing: Bucketing) -> tuple[Ints, Ints]:
     """List the buckets that the boxes touch: the box's row, and the bucket's key. `bucketing` is by box."""
-    rows = np.arange(len(boxes))
-    first = boxes.lo[rows, bucketing.axis] // bucketing.width
-    last = (boxes.hi[rows, bucketing.axis] - 1) // bucketing.width
-    row, bucket = expand(first, last - first + 1)
-    return row, key_of(boxes.tensor[row], bucketing.buckets[row], bucket)
+    cells = np.arange(0, boxes.lo.size, boxes.dimensions) + bucketing.axis
+    first = boxes.lo.take(cells) // bucketing.width
+    counts = (boxes.hi.take(cells) - 1) // bucketing.width - first + 1
+    row, keys = np.arange(len(boxes)), key_of(boxes.tensor, bucketing.buckets, first)
+    if (counts == 1).all():
+        return row, keys
+    row, later = expand(0 * first, counts)
+    return row, keys.take(row) + key_of(0, 0, later)
 
 
-def key_of(tensor: Ints, buckets: Ints, bucket: Ints) -> Ints:
+def key_of(tensor: Ints | int, buckets: Ints | int, bucket: Ints) -> Ints:
     # `buckets` is a power of two, and `bucket` is smaller, so their sum determines both.
     return (buckets + bucket) << 32 | tensor
 
 
 def list_chunks(chunks: Chunks, bucketing: Bucketing, per_page: int) -> Iterator[Listings]:
+    """The chunks are in order of tensor."""
     rows, keys = [np.zeros(0, np.int64)], [np.zeros(0, np.int64)]
     for start in range(0, len(chunks), BOXES_AT_ONCE):
         some = chunks[start : start + BOXES_AT_ONCE]
@@ -69,8 +77,8 @@ def list_chunks(chunks: Chunks, bucketing: Bucketing, per_page: int) -> Iterator
         keys.append(key)
     row, key = np.concatenate(rows), np.concatenate(keys)
     del rows, keys
-    order = np.argsort(key, kind="stable")
+    # NumPy sorts numbers of up to 16 bits in linear time.
+    order = np.argsort((key >> 32).astype(np.min_scalar_type(2 * bucketing.buckets.max(initial=0))), kind="stable")
     for start in range(0, len(order), per_page):
-        page = order[start : start + per_page]
-        listed = chunks[row[page]]
-        yield Listings(listed.tensor, listed.lo, listed.hi, listed.itemsize, listed.address, key[page])
+        listed = chunks[row.take(page := order[start : start + per_page])]
+        yield Listings(listed.tensor, listed.lo, listed.hi, listed.itemsize, listed.address, key.take(page))

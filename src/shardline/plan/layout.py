@@ -1,10 +1,9 @@
 """What workers hold, and which part of it each must write."""
 
-import itertools
 import zlib
-from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
+from itertools import accumulate, chain
 
 import numpy as np
 
@@ -34,34 +33,17 @@ class Holdings(Boxes):
 
 @dataclass(frozen=True)
 class Layout:
-    tensors: list[Tensor]
+    tensors: Sequence[Tensor]
     boxes: Holdings
 
 
-class Combination:
-    """Joins layouts, keeping the order of their boxes. Tensors that disagree stay apart."""
-
-    def __init__(self) -> None:
-        self.numbers: defaultdict[Tensor, int] = defaultdict(itertools.count().__next__)
-        self._tables: list[Holdings] = []
-        self._last: tuple[list[Tensor], Ints] = [], np.zeros(0, np.int64)
-
-    def add(self, layout: Layout) -> None:
-        if (tensors := layout.tensors) is not self._last[0]:
-            self._last = tensors, np.fromiter(map(self.numbers.__getitem__, tensors), np.int64, len(tensors))
-        self._tables.append(replace(layout.boxes, tensor=self._last[1][layout.boxes.tensor]).narrowed())
-
-    def finish(self) -> Layout:
-        joined = Holdings.concatenate(self._tables)
-        self._tables.clear()
-        return Layout(list(self.numbers), joined.as_int64())
-
-
 def combine(layouts: Iterable[Layout]) -> Layout:
-    combination = Combination()
-    for layout in layouts:
-        combination.add(layout)
-    return combination.finish()
+    """Join layouts, keeping the order of their boxes. Tensors that disagree stay apart."""
+    layouts = list(layouts)
+    tensors, numbers = distinct(chain.from_iterable(each.tensors for each in layouts))
+    pairs = zip(layouts, accumulate((len(each.tensors) for each in layouts), initial=0), strict=False)
+    tables = [replace(each.boxes, tensor=numbers[first + each.boxes.tensor]) for each, first in pairs]
+    return Layout(tensors, Holdings.concatenate(tables))
 
 
 def are_whole(layout: Layout) -> Mask:
@@ -89,34 +71,27 @@ def owned_parts(layout: Layout) -> Holdings:
     if not len(rows):
         return boxes
     shared = boxes[rows]
-    parts = parts_of(shared, part_numbers(layout.tensors, shared))
+    numbers = part_numbers([tensor.name for tensor in layout.tensors], shared)
     lo, hi = boxes.lo.copy(), boxes.hi.copy()
-    lo[rows], hi[rows] = parts.lo, parts.hi
+    lo[rows], hi[rows] = corners_of_parts(shared, *cuts(shared), numbers, 1)
     return replace(boxes, lo=lo, hi=hi)
 
 
-def part_numbers(tensors: list[Tensor], boxes: Holdings) -> Ints:
+def part_numbers(names: list[str], boxes: Holdings) -> Ints:
     """Which part of its box each holder writes. A holder whose number is beyond the last part writes nothing."""
     # Starting at a replica picked by name spreads the shards that are too small for all to share.
     named, positions = np.unique(boxes.tensor, return_inverse=True)
-    names = np.array([zlib.crc32(tensors[number].name.encode()) for number in named.tolist()], np.int64)
-    first = (names[positions] * 0x61C88647 >> 20) + boxes.lo.sum(axis=1) * 0x9E37 // 0x10000
+    hashes = np.fromiter(map(zlib.crc32, map(str.encode, map(names.__getitem__, named.tolist()))), np.int64)
+    first = (hashes[positions] * 0x61C88647 >> 20) + boxes.lo.sum(axis=1) * 0x9E37 // 0x10000
     first[boxes.may_differ > 0] = 0  # so that all such boxes come from the same replica
     numbers: Ints = (boxes.replica - first) % boxes.replicas
     return numbers
 
 
-def parts_of(boxes: Holdings, numbers: Ints) -> Holdings:
-    """Shrink each box to its part of that number."""
-    lo, hi = corners_of_parts(boxes, np.arange(len(boxes)), numbers)
-    return replace(boxes, lo=lo, hi=hi)
-
-
-def corners_of_parts(boxes: Holdings, rows: Ints, numbers: Ints) -> tuple[Ints, Ints]:
-    """`rows` says which box each part is of."""
-    axis, parts = (each[rows] for each in cuts(boxes))
-    lo, hi = boxes.lo.take(rows, axis=0), boxes.hi.take(rows, axis=0)
-    cells = np.arange(0, lo.size, boxes.dimensions) + axis
+def corners_of_parts(boxes: Boxes, axis: Ints, parts: Ints, numbers: Ints, counts: Ints | int) -> tuple[Ints, Ints]:
+    """Take each box's `cuts`, and the `numbers` of that many parts of each box in turn."""
+    lo, hi, parts = boxes.lo.repeat(counts, axis=0), boxes.hi.repeat(counts, axis=0), parts.repeat(counts)
+    cells = np.arange(0, lo.size, boxes.dimensions) + axis.repeat(counts)
     length = hi.take(cells) - (start := lo.take(cells))
     lo.put(cells, start + length * np.minimum(numbers, parts) // parts)
     hi.put(cells, start + length * np.minimum(numbers + 1, parts) // parts)
@@ -144,17 +119,14 @@ def arena_offsets(sizes: Ints) -> tuple[Ints, int]:
     return starts_of(aligned), int(aligned.sum())
 
 
-def continues_previous(layout: Layout) -> Mask:
-    """Mark each box that carries on the one before it along the first axis. End to end, the two are one chunk."""
-    boxes = layout.boxes
+def continues_previous(boxes: Holdings) -> Mask:
+    """Mark each box that carries on the one before it along the first axis. Of an array, the two are one chunk."""
     may_join = (boxes.replicas == 1) & (boxes.may_differ == 0) & (boxes.itemsize > 0)
     continues: Mask = may_join.copy()
     continues[:1] = False
     continues[1:] &= may_join[:-1] & (boxes.lo[1:, 0] == boxes.hi[:-1, 0])
     for column in (boxes.tensor, boxes.itemsize, *boxes.lo.T[1:], *boxes.hi.T[1:]):
         continues[1:] &= column[1:] == column[:-1]
-    if continues.any():
-        continues &= np.array([tensor.is_array for tensor in layout.tensors], np.bool_)[boxes.tensor]
     return continues
 
 
@@ -168,10 +140,10 @@ def packing_order(layout: Layout) -> Ints:
     dtypes = np.unique(names, return_inverse=True)[1][dtypes]
     boxes = layout.boxes
     by_place = np.lexsort((*boxes.lo.T, boxes.tensor))
-    is_first = ~continues_previous(Layout(layout.tensors, boxes[by_place]))
+    is_first = ~continues_previous(boxes[by_place])
     lengths = shapes_of(layout.tensors, boxes.dimensions)[boxes.tensor, 0]
     is_thin = boxes.hi[:, 0] - boxes.lo[:, 0] <= lengths // THIN_SLICES
-    is_first |= ~is_thin[by_place]
+    is_first |= ~(is_thin & np.array([tensor.is_array for tensor in layout.tensors], np.bool_)[boxes.tensor])[by_place]
     first = by_place[is_first][np.cumsum(is_first) - 1]
     keys = boxes.replica, boxes.rank, -boxes.replicas, dtypes[boxes.tensor]
     return by_place[np.lexsort((first, *(key[first] for key in keys)))]

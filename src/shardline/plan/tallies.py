@@ -5,44 +5,54 @@ and the original's is also subtracted once for every copy. So the tallies of all
 equal. Otherwise they almost surely do not, and the leader asks for the fingerprints.
 """
 
+from itertools import pairwise
 from typing import Self
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from shardline.plan.boxes import members_of
 
-class Weights(msgspec.Struct, frozen=True, array_like=True):
-    """What a plan says of one host's rows. All are arrays of int32."""
 
-    boxes: bytes
-    """For each row, a number that it has in common with its copies. It is 0 for a row that is not to count."""
-    originals: bytes
-    """Pairs of a row that is an original, and how many rows of all hosts have its number."""
+class Weights(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a plan says of one host's rows. Each row that counts has a number, which it shares with its copies."""
+
+    rows: int
+    runs: bytes
+    """Four int32 for each run of rows whose numbers rise by one.
+
+    They are its first row, its length, its first number, and for originals how many rows of all hosts have each number.
+    """
 
     @classmethod
-    def of(cls, boxes: NDArray[np.int32], copies: NDArray[np.int32]) -> Self:
-        originals = np.column_stack([rows := np.flatnonzero(copies), copies[rows]])
-        return cls(*(each.astype("<i4").tobytes() for each in (boxes, originals)))
+    def of_hosts(cls, numbers: NDArray[np.int32], copies: NDArray[np.int32], edges: list[int]) -> list[Self]:
+        """Take the rows of all hosts in turn. Those that are not to count have the number 0."""
+        begins = np.ones(len(numbers) + 1, np.bool_)
+        begins[1:-1] = (numbers[1:] - numbers[:-1] != (numbers[:-1] > 0)) | (copies[1:] != copies[:-1])
+        begins[edges] = True
+        starts = np.flatnonzero(begins)
+        counts = numbers[starts[:-1]] > 0
+        lengths, starts = np.diff(starts)[counts], starts[:-1][counts]
+        firsts = starts.searchsorted(edges)
+        rows = starts - np.repeat(edges[:-1], np.diff(firsts))
+        runs = np.column_stack([rows, lengths, numbers[starts], copies[starts]]).astype("<i4")
+        hosts = zip(np.diff(edges).tolist(), pairwise(firsts.tolist()), strict=True)
+        return [cls(count, runs[first:stop].tobytes()) for count, (first, stop) in hosts]
 
     def tally(self, samples: bytes) -> int | None:
         """Return None if the samples are not those of this layout."""
-        boxes, originals = (np.frombuffer(each, "<i4") for each in msgspec.structs.astuple(self))
-        if len(samples) != 8 * len(boxes):
+        if len(samples) != 8 * self.rows:
             return None
-        terms = _scrambled(np.frombuffer(samples, np.uint64)) * _factors(boxes)
-        terms[originals[::2]] *= (1 - originals[1::2].astype(np.int64)).view(np.uint64)
-        return int(terms.sum())
+        rows, lengths, numbers, copies = np.frombuffer(self.runs, "<i4").reshape(-1, 4).T.astype(np.int64)
+        terms = _scrambled(np.frombuffer(samples, np.uint64).take(members_of(rows, lengths)))
+        # The factors are odd, so that no single difference is ever multiplied to zero.
+        terms *= _scrambled(members_of(numbers, lengths).view(np.uint64)) | np.uint64(1)
+        return int((terms * (1 - copies).repeat(lengths).view(np.uint64)).sum())
 
 
 def cancel_out(tallies: list[int | None]) -> bool:
     return None not in tallies and sum(filter(None, tallies)) % (1 << 64) == 0
-
-
-def _factors(boxes: NDArray[np.int32]) -> NDArray[np.uint64]:
-    """They are odd, so that no single difference is ever multiplied to zero."""
-    factors: NDArray[np.uint64] = (_scrambled(boxes.astype(np.uint64)) | np.uint64(1)) * (boxes > 0)
-    return factors
 
 
 def _scrambled(numbers: NDArray[np.uint64]) -> NDArray[np.uint64]:

@@ -35,7 +35,14 @@ from shardline.format.manifest import Manifest, pack_manifest, read_tensor_pages
 from shardline.format.records import Attempt, SaveId, SaveOutcome
 from shardline.format.segments import Segment
 from shardline.format.strips import Cutter, unpack_strips
-from shardline.format.tables import pack_layout, pack_table, unpack_layout, unpack_table
+from shardline.format.tables import (
+    pack_host_layout,
+    pack_layout,
+    pack_table,
+    unpack_host_layouts,
+    unpack_layout,
+    unpack_table,
+)
 from shardline.format.timeline import HostTrace, Span
 from shardline.format.values import pack_value, unpack_value
 from shardline.limits import BLOCK_BYTES, JOB_REQUEST_BYTES_MAX, MIB, WORLD_SIZE_MAX
@@ -66,7 +73,14 @@ PACKED_VALUE = pack_value(
     {"a": [1 << 70, 2j, bytearray(b"x")], (1,): {np.float32(1)}, "rng": np.arange(2), "s": np.zeros(1, "i4,f4")}
 )
 
-layouts = bytes_like(pack_layout(LAYOUT)) | table_like(LAYOUT.boxes).map(
+HOST_LAYOUT = pack_host_layout(LAYOUT)
+NAMES, TABLE, *_ = msgspec.msgpack.decode(HOST_LAYOUT)
+layouts = (
+    bytes_like(HOST_LAYOUT)
+    | bytes_like(zlib.decompress(NAMES)).map(lambda names: msgspec.msgpack.encode([zlib.compress(names), TABLE]))
+    | table_like(LAYOUT.boxes).map(lambda boxes: msgspec.msgpack.encode([NAMES, pack_table(boxes)]))
+)
+workers_layouts = bytes_like(pack_layout(LAYOUT)) | table_like(LAYOUT.boxes).map(
     lambda b: pack_layout(replace(LAYOUT, boxes=b))
 )
 strips = bytes_like(pack_table(STRIPS)) | table_like(STRIPS).map(pack_table)
@@ -91,17 +105,24 @@ def frugally(most_bytes: int = 16 * MIB) -> Iterator[None]:
 def test_layouts_are_planned_or_refused(data: bytes) -> None:
     with frugally():
         (share,) = make_plan(b"", {b"host": data}).assignments.values()
-        assert 0 <= share.size <= sum(sizes_of(unpack_layout(data).boxes).tolist())
+        assert 0 <= share.size <= sum(sizes_of(next(unpack_host_layouts([data])).boxes).tolist())
+
+
+@thoroughly
+@given(workers_layouts)
+def test_workers_layouts_are_read_or_refused(data: bytes) -> None:
+    with frugally():
+        assert (sizes_of(unpack_layout(data).boxes) >= 0).all()
 
 
 def test_a_box_with_four_billion_corners_is_refused() -> None:
     layout, _ = layout_of([Box("w", "int8", (2,) * 32, (0,) * 32, (1,) * 32, 1)], rank=0)
     with frugally(512 * MIB), pytest.raises(InvalidInputError, match="too many axes"):
-        make_plan(b"", {b"host": pack_layout(layout)})
+        make_plan(b"", {b"host": pack_host_layout(layout)})
 
 
 @thoroughly
-@given(bytes_like(pack_manifest(Manifest([SEGMENT], make_plan(b"", {b"": pack_layout(LAYOUT)}).page_index))[1:]))
+@given(bytes_like(pack_manifest(Manifest([SEGMENT], make_plan(b"", {b"": HOST_LAYOUT}).page_index))[1:]))
 def test_manifests(data: bytes) -> None:
     with frugally():
         index = unpack_manifest(b"\x01" + data).index
@@ -389,21 +410,21 @@ def test_hostile_requests_from_a_job(tmp_path: Path) -> None:
             send(target[0], choice.draw(bytes_like(encode(target[1]))))
 
         @settings(max_examples=200)
-        @given(bytes_like(encode(hostile_tell("RUN-NAME", pack_layout(LAYOUT)))) | layouts.map(_telling))
+        @given(bytes_like(encode(hostile_tell("RUN-NAME", HOST_LAYOUT))) | layouts.map(_telling))
         def save_badly(body: bytes) -> None:
             send("coordinator", body.replace(encode("RUN-NAME"), encode(next(runs))))
 
         send("coordinator", encode(joining))
         ask()
         save_badly()
-        send("coordinator", encode(hostile_tell("sound", pack_layout(LAYOUT))))
+        send("coordinator", encode(hostile_tell("sound", HOST_LAYOUT)))
         eventually(lambda: "'sound' aborted step 1: Storage" in cluster.log("coordinator-0"))
         cluster.assert_restores("victim", 1)
 
 
 def test_a_launch_that_claims_a_million_ranks_costs_the_leader_little_memory(cluster: Cluster) -> None:
     with under_attack(cluster) as ports:
-        host_status = hostile_tell("vast", pack_layout(LAYOUT))
+        host_status = hostile_tell("vast", HOST_LAYOUT)
         host_status.members[0].world_size = WORLD_SIZE_MAX
         call(ports["coordinator"], job_token(cluster.token), host_status, api.HostStatusReply)
         time.sleep(host_status.saves[0].seconds_left + 2)
@@ -427,7 +448,7 @@ def test_a_long_reason_is_cut_before_it_reaches_the_catalog(healthy: Cluster) ->
 
 def test_a_long_refusal_of_an_open_save_is_cut_too(healthy: Cluster) -> None:
     """The leader keeps most refusals in memory, but one that aborts an open save is recorded."""
-    tell, port = hostile_tell("curt", pack_layout(LAYOUT)), server_of(healthy, "coordinator")[1]
+    tell, port = hostile_tell("curt", HOST_LAYOUT), server_of(healthy, "coordinator")[1]
     tell.refusals, tell.saves[0].report = [], None
     tell.saves[0].seconds_left = PATIENCE
     watch = api.Watch(tell.launch, 0, 0, 0.0, True)

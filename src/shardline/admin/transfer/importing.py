@@ -15,7 +15,7 @@ from shardline.admin.router import Router, tier_of
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, SaveId, SaveOutcome
 from shardline.format.segments import Scattered, Segment
-from shardline.format.tables import pack_layout
+from shardline.format.tables import pack_host_layout
 from shardline.limits import MIB, SECTION_BYTES
 from shardline.plan.boxes import PER_RANK, VALUE
 from shardline.plan.layout import sizes_of
@@ -85,7 +85,7 @@ class Importer:
         boxes = _joined(boxes)
         layout, rows = layout_of([each.box for each in boxes], rank=0)
         self._parts = list(zip([boxes[row] for row in rows], sizes_of(layout.boxes).tolist(), strict=True))
-        self._layout = pack_layout(layout)
+        self._layout = pack_host_layout(layout)
         self._runs = Runs.of(layout.tensors, layout.boxes.tensor, sizes_of(layout.boxes), layout.boxes.itemsize)
         self.size: int = sum(size for _, size in self._parts)
 
