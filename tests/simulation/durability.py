@@ -65,7 +65,8 @@ class Durability:
 
 
 def live_serials(run: Run) -> set[int]:
-    return {each.serial for each in run.checkpoints} | _open_serials(run) | pinned_serials(run)
+    plan = {run.plan.serial} if run.plan else set()
+    return {each.serial for each in run.checkpoints} | _open_serials(run) | pinned_serials(run) | plan
 
 
 def pinned_serials(run: Run) -> set[int]:

@@ -61,8 +61,9 @@ def scaled_down(section_blocks: int) -> Iterator[None]:
 
 
 def as_if_large() -> contextlib.AbstractContextManager[None]:
-    """Have any job send series and tallies, divide its demands, and fetch its owners and segments apart."""
+    """Have any job send series and tallies, store plans, divide its demands, and fetch owners and segments apart."""
     limits = "UNTALLIED_BYTES_MAX", "UNDIVIDED_RUNS_MAX", "ANSWERED_HOSTS_MAX", "LOCATED_SECTIONS_MAX"
+    limits += ("STORED_BYTES_MIN",)
     return _changed(dict.fromkeys(limits, 0) | {"plan.series.ROWS_MIN": 1, "SECTIONS_PER_PAGE": 3, "FEW_READERS": 1})
 
 

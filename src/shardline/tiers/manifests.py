@@ -13,8 +13,11 @@ from shardline.tiers.interface import EXTENTS_AT_ONCE, Reader, Writer
 
 
 async def write_manifest(writer: Writer, manifest: Manifest) -> tuple[Segment, ...]:
-    data = memoryview(pack_manifest(manifest))
-    parts = [data[start : start + SECTION_BYTES] for start in range(0, len(data), SECTION_BYTES)]
+    return await write_sections(writer, pack_manifest(manifest))
+
+
+async def write_sections(writer: Writer, data: bytes) -> tuple[Segment, ...]:
+    parts = [memoryview(data)[start : start + SECTION_BYTES] for start in range(0, len(data), SECTION_BYTES)]
     return tuple(each.segment for each in await writer.write_all(map(spans_of, parts), 0, 1))
 
 

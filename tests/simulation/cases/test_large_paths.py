@@ -1,6 +1,7 @@
 """What only a large job does, with the limits lowered so that three hosts do it too."""
 
 import asyncio
+import math
 from dataclasses import replace
 
 import pytest
@@ -156,6 +157,7 @@ def test_a_restart_asks_for_no_manifest_while_a_new_leader_plans(monkeypatch):
             await may_end.wait()
             return await in_thread(*arguments)
 
+        monkeypatch.setattr(planner, "STORED_BYTES_MIN", math.inf)
         job = await hold_two_snapshots(cluster, history, 100)
         in_thread, is_planning, may_end, asked = planner.in_thread, asyncio.Event(), asyncio.Event(), set()
         monkeypatch.setattr(planner, "in_thread", plan_later)

@@ -1,7 +1,8 @@
 """Keeps the layouts that a launch's hosts have sent, and the plan that was last made from them.
 
 A plan depends on nothing but the layouts, and each host keeps its own share of it. So while the layouts stay the same,
-a new leader needs no plan to compare a snapshot's tallies or to have it sealed. It needs one only to commit or lend.
+a new leader needs no plan to compare a snapshot's tallies or to have it sealed. It needs one only to commit or lend,
+and reads a large one from the store.
 """
 
 import asyncio
@@ -9,19 +10,22 @@ import operator
 from collections.abc import Iterable, Sequence, ValuesView
 from contextlib import suppress
 
+from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave
+from shardline.coordinator.launch.stored_plans import Made, StoredPlans
 from shardline.errors import InvalidInputError
 from shardline.format.manifest import build_index
 from shardline.format.tables import unpack_host_layouts
 from shardline.limits import MIB
 from shardline.plan.save import plan_save
 from shardline.plan.tallies import cancel_out
-from shardline.protocol.coordinator_api import Fingerprints, Tally
+from shardline.protocol.coordinator_api import Fingerprints, LaunchId, Tally
+from shardline.runtime import clock
 from shardline.runtime.apart import call_apart
 from shardline.runtime.tasks import TaskScope, in_thread
 
-_APART_BYTES = 2 * MIB
-"""Layouts of this size take about half a second to plan, and starting a process takes a quarter."""
+_APART_BYTES = STORED_BYTES_MIN = MIB
+"""Layouts of this size take about half a second to plan. Starting a process, or reading a plan, takes a quarter."""
 UNTALLIED_BYTES_MAX = MIB
 """Fewer fingerprints than this cost the leader next to nothing, so hosts always send them."""
 _TALLIED_HERE_MAX = 512
@@ -29,14 +33,32 @@ _TALLIED_HERE_MAX = 512
 
 
 class Planner:
-    def __init__(self) -> None:
+    def __init__(self, launch: LaunchId, context: LeaderContext) -> None:
         self.layouts: dict[bytes, bytes] = {}
         """By their digests."""
         self._last: CachedPlan | None = None
+        self._stored = StoredPlans(launch, context)
+        self._to_store: Made | None = None
+        """The last plan, if it is large."""
         self._plans_made = 0
         self._has_doubted = False
         self._planning = asyncio.Lock()
         self._catching_up: asyncio.Task[None] | None = None
+
+    def resume(self) -> None:
+        """Read the stored plan while the hosts look for this leader."""
+
+        def take_layouts(reading: asyncio.Task[Made | None]) -> None:
+            if not reading.cancelled() and (made := reading.result()):
+                self.layouts |= made.layouts
+
+        if reading := self._stored.begin_reading():
+            reading.add_done_callback(take_layouts)
+
+    def keep_stored(self) -> None:
+        """Call this also when a commit has shown that the store works, since the first try may have failed."""
+        if self._to_store:
+            self._stored.keep(self._to_store)
 
     @property
     def tallied(self) -> tuple[bytes, int]:
@@ -122,9 +144,16 @@ class Planner:
     async def _make(self, digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
         async with self._planning:
             if self._last is None or self._last.digest != digest:
-                is_large = sum(map(len, layouts.values())) > _APART_BYTES
-                self._last = await in_thread(call_apart if is_large else operator.call, make_plan, digest, layouts)
+                size = sum(map(len, layouts.values()))
+                if not (made := await self._stored.find(digest)):
+                    began, call = clock.now(), call_apart if size > _APART_BYTES else operator.call
+                    made = Made(await in_thread(call, make_plan, digest, layouts), layouts, clock.now() - began)
+                self._last, self._to_store = (
+                    made.plan,
+                    made._replace(layouts=layouts) if size > STORED_BYTES_MIN else None,
+                )
                 self._plans_made += 1
+                self.keep_stored()
             assert self._last
             return self._last
 

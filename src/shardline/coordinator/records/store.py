@@ -178,7 +178,8 @@ class Records:
         skipped = list(old.skipped_serials)
         if max(old.next_serial, 1) < self.store.first_serial:
             # This is its first change since a forced recovery, which may have missed saves and commits of open ones.
-            were_open = sorted(set(old.live_serials).difference(old.committed_serials))
+            plan = self.run(run.name).plan
+            were_open = sorted(set(old.live_serials).difference(old.committed_serials, [plan.serial] if plan else []))
             skipped += [*((each, each + 1) for each in were_open), (old.next_serial, self.store.first_serial)]
         return msgspec.structs.replace(
             record_copy,

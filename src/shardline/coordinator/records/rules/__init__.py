@@ -56,6 +56,7 @@ from shardline.coordinator.records.rules.pins import (
     serial_of,
     settle_pin,
 )
+from shardline.coordinator.records.rules.plans import begin_plan, finish_plan, may_store_a_plan
 from shardline.coordinator.records.rules.removal import (
     is_removed,
     loaders,
@@ -99,6 +100,7 @@ __all__ = [
     "awaited_by",
     "begin_branch",
     "begin_launch",
+    "begin_plan",
     "commit_save",
     "complete_launch",
     "described_snapshot",
@@ -107,6 +109,7 @@ __all__ = [
     "find_held",
     "find_launch",
     "find_step",
+    "finish_plan",
     "firmly_pinned",
     "has_left_unsaved",
     "has_parent",
@@ -122,6 +125,7 @@ __all__ = [
     "may_have_staged_work",
     "may_hold_a_snapshot",
     "may_return_with_a_snapshot",
+    "may_store_a_plan",
     "note_archive",
     "note_change",
     "note_held",

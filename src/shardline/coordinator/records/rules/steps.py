@@ -33,4 +33,4 @@ def open_serials(run: Run) -> list[int]:
 
 
 def live_serials(run: Run) -> tuple[int, ...]:
-    return (*readable(run), *open_serials(run), *(each.serial for each in run.arrivals))
+    return (*readable(run), *open_serials(run), *(each.serial for each in (*run.arrivals, run.plan) if each))
