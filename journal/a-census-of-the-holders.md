@@ -91,7 +91,7 @@ Beside 256 readers the restart first took 15.7 s on three cores. Each reader's l
 |---|---|
 | No leader's mark | `only-whole-snapshot-overwritten`, `only-a-mark-shows-a-held-one` |
 | One pass of questions | `one-pass-of-questions`, which only a case of the pure function finds |
-| Mirrors before the step is whole | None. A host seals only for a plan, so no small edit makes it mirror early. |
+| Mirrors before the step is whole | `mirrored-while-it-may-fail`. A host seals only for a plan, so no small edit makes it mirror early. This one has the same effect: a host that is cut off gives up a part that has its mirror. |
 | Nothing is recorded | `no-fencing`, `rewind-keeps-snapshots`, `two-steps-from-memory` |
 | A restart takes whatever it finds | `new-leader-awaits-no-hosts`, `silent-holders-get-ten-seconds`, `a-shared-folder-counts-as-empty` |
 | Operators ignore snapshots | `keep-ignores-snapshots` |

@@ -215,6 +215,21 @@ _WRONG_CENSUSES = {
         "test_census.py::test_an_agent_does_not_call_its_host_empty_while_another_holds_parts_in_their_folder",
         Bug("assert", "agent/server.py", {"each.names_in_use() <= own for": "True for"}),
     ),
+    "mirrored-while-it-may-fail": (
+        "test_census.py::test_no_rank_hears_failed_of_a_snapshot_whose_mirror_may_still_be_committed",
+        Bug(
+            "VIOLATION of one outcome",
+            "agent/save/saves.py",
+            {
+                "if part.status or (part.attempt.is_snapshot and": "if (False and",
+                "if part.status and (part.status.outcome or": "if False and (part.status.outcome or",
+            },
+        ),
+    ),
+    "first-snapshot-passed-over": (
+        "test_first_commits.py::test_a_restore_of_held_waits_for_the_mirror_of_its_own_launch_s_first_snapshot",
+        Bug("assert", "coordinator/launch/rescue.py", {"if has_nothing and any(": "if False and any("}),
+    ),
     "keep-ignores-snapshots": (
         "test_snapshots_of_kept_steps.py::test_keep_is_refused_rather_than_cost_a_held_snapshot",
         Bug("assert|DID NOT", "coordinator/launch/keeping.py", {"if saves.membership.may_overwrite():": "if True:"}),

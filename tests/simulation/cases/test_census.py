@@ -283,3 +283,19 @@ def test_a_restore_in_its_last_round_does_not_go_back_behind_a_snapshot_that_can
 
     monkeypatch.setattr("shardline.coordinator.launch.restores._ROUNDS_MAX", rounds)
     play(script, Shape(domains=3, hosts=3))
+
+
+def test_no_rank_hears_failed_of_a_snapshot_whose_mirror_may_still_be_committed():
+    """A host may give its part up only while no other has it. That is why nothing is mirrored before it is whole."""
+
+    async def script(cluster, history):
+        job = start(cluster, history, HOSTS, [Action("snapshot"), Action("snapshot", 1), FOR_GOOD], save_deadline=5)
+        await outcomes(job, 1)
+        await next_message(cluster, "PutMirror", 5)
+        cut_off(cluster, ["host1"])
+        await asyncio.sleep(15)
+        job.kill()
+        await asyncio.sleep(30)
+        assert history.commits[-1].attempt.step == 2
+
+    play(script, Shape(domains=3, hosts=2))

@@ -11,6 +11,7 @@ from simulation.cases.test_from_memory import HELD, start
 from simulation.cases.test_late_commits import delay_uploads
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
 from simulation.cluster import Shape
+from simulation.faults import slow_down
 from simulation.programs import Action
 from simulation.scenario import play
 
@@ -74,3 +75,33 @@ def test_no_timer_makes_the_owed_commit_after_a_named_restore(monkeypatch):
 
     with pytest.raises(AssertionError, match="commits after a restore"):
         play(script, Shape(domains=3, hosts=3))
+
+
+def test_a_job_commits_at_once_if_the_snapshot_of_the_job_before_it_has_become_the_latest_step(monkeypatch):
+    async def script(cluster, history):
+        delay_uploads(monkeypatch, {2: 1})
+        old = start(cluster, history, ["host0", "host1"], [Action("save"), Action("snapshot"), FOR_GOOD], mirror=False)
+        await outcomes(old, 2)
+        old.kill()
+        slow_down(cluster, "host2", "sending", 2)
+        actions = [Action("snapshot", waits=False), Action("restore", 0.5, is_held=True), FOR_GOOD]
+        new = start(cluster, history, ["host2", "host3"], actions, overwrite=True, first_step=10)
+        await asyncio.sleep(20)
+        assert [(each.launch, each.attempt.step) for each in history.commits[1:]] == [(old.launch, 2), (new.launch, 11)]
+
+    play(script, Shape(domains=3, hosts=4))
+
+
+def test_a_restore_of_held_waits_for_the_mirror_of_its_own_launch_s_first_snapshot():
+    """It would otherwise get the older job's, which that first snapshot is about to replace."""
+
+    async def script(cluster, history):
+        old = start(cluster, history, ["host0", "host1"], [Action("save"), *[Action("snapshot")] * 2, FOR_GOOD])
+        await outcomes(old, 3)
+        slow_down(cluster, "host2", "sending", 1)
+        actions = [Action("restore"), Action("snapshot", waits=False), Action("restore", 0.5, is_held=True), FOR_GOOD]
+        new = start(cluster, history, ["host2", "host3"], actions)
+        await asyncio.sleep(20)
+        assert [each.version.launch for each in history.restores[-2:]] == [new.launch] * 2
+
+    play(script, Shape(domains=3, hosts=4))

@@ -114,8 +114,7 @@ class Restores:
     async def _answer(self, number: int) -> bool:
         """Pin the restore and return True, unless it must wait for the work that other launches had in flight."""
         launch, asked, first = self._launch, self._asked[number], self._membership.members.get(0)
-        is_known = launch is None or (number < launch.restores and number not in launch.unasked)
-        is_late = launch is not None and number < launch.restores and asked.want != "held"
+        is_known = launch is None or number < launch.restores
         is_next = asked.cursor is not None and asked.cursor.commit is not None and not asked.cursor.is_held
         self._barred.pop(number, None)
         if launch and not is_known and (reason := await self._why_barred(number, asked, launch)) is not None:
@@ -125,7 +124,7 @@ class Restores:
             self._barred[number] = reason
             return False
         is_sound = asked.want == "sound"  # a dead job's snapshot may be that step, so even a rewind waits for it
-        if is_known or is_late or is_next or (asked.rewinds and not is_sound) or (first and not first.awaits_rescue):
+        if is_known or is_next or (asked.rewinds and not is_sound) or (first and not first.awaits_rescue):
             found: Offer | Otherwise = Otherwise.COMMIT
         elif (found := await self._look(number, "commit" if is_sound else asked.want, asked.step)) is Otherwise.WAIT:
             return False
