@@ -65,21 +65,25 @@ class Measurement:
         self._step = 0
         self._launches = itertools.count()
 
-    def commit(self, later: int) -> None:
-        for number in range(later + 1):
-            self._save("later commit" if number else "first commit", "committed")
+    def save(self, name: str, expected: str, later: int) -> None:
+        """Those that count for the leader's CPU are not probed, since that costs it about as much as a snapshot."""
+        self._save(f"first {name}", expected)
+        for _ in range(later):
+            self._save(f"later {name}", expected, is_probed=False)
+        if later:
+            self._save(f"probed {name}", expected)
 
-    def snapshot(self, later: int) -> None:
-        for number in range(later + 1):
-            self._save("snapshot" if number else "first snapshot", "held")
+    def idle(self) -> None:
+        with self._phase("no job", is_probed=False):
+            time.sleep(self._rest_seconds)
 
     def lose_an_agent(self) -> None:
-        self._crowd.order("doom_agent", int(self.phases["snapshot"][-1]["busiest_host"]))
+        self._crowd.order("doom_agent", int(self.phases["later snapshot"][-1]["busiest_host"]))
         self._until_held("agent dies", time.monotonic())
 
     def lose_the_leader(self) -> None:
         """It dies about half way through a snapshot."""
-        delay = self.phases["snapshot"][-1]["wait"] / 2
+        delay = self.phases["later snapshot"][-1]["wait"] / 2
         (killing := threading.Timer(delay, self._kill_leader)).start()
         died_at, self._step = time.monotonic() + delay, self._step + 1
         self._crowd.order("save", self._step, True)
@@ -112,11 +116,12 @@ class Measurement:
             time.sleep(self._rest_seconds)
         self._rate_at_rest, self._host_rate_at_rest = (rest[each] / rest["seconds"] for each in ("cpu", "host"))
 
-    def _save(self, name: str, expected: str) -> None:
+    def _save(self, name: str, expected: str, is_probed: bool = True) -> None:
         self._step += 1
-        with self._phase(name) as figures:
-            outcomes, copied, ended = zip(*self._crowd.order("save", self._step, expected == "held"), strict=True)
+        with self._phase(name, is_probed) as figures:
+            outcomes, copied, ended, busy = zip(*self._crowd.order("save", self._step, expected == "held"), strict=True)
             figures["wait"] = max(ended) - max(copied)
+            figures["crowding"] = max(cpu for at, cpu in zip(copied, busy, strict=True) if at == max(copied))
             figures["not_held"] = int("staged" in outcomes)
         assert {*outcomes} <= {expected, "staged"}, {*outcomes}
 
@@ -162,13 +167,16 @@ def rows_of(phases: dict[str, list[Figures]], readers: list[int]) -> Iterator[tu
         return [each[figure] for name in names or phases for each in phases.get(name, []) if figure in each]
 
     yield "Leader's CPU at rest (cores)", of("cores", "rest after the join", "rest after the snapshots"), 0.02
+    yield "... with no job at all", of("cores", "no job"), None
     yield "The first join (s)", of("seconds", "join"), 30
     yield "... the leader's CPU", of("cpu", "join"), None
-    for name, limit in ("snapshot", 0.15), ("later commit", 0.5), ("first commit", 6):
+    for name, limit in ("later snapshot", 0.15), ("later commit", 0.5), ("first commit", 6):
         yield f"Leader's CPU for a {name} (s)", of("cpu", name), limit
         yield "... beyond its CPU at rest", of("net_cpu", name), limit
+        yield "... while it is probed", of("cpu", name.replace("later", "probed")) * ("later" in name), None
         yield "... the busiest agent's", of("agent", name), None
-    yield "From the last copy until held (s)", of("wait", "snapshot"), 0.4
+    yield "From the last copy until held (s)", of("wait", "later snapshot", "probed snapshot"), 0.4
+    yield "... of which the last host's shared process computed", of("crowding", "later snapshot"), None
     yield "Snapshots that were not held", [sum(of("not_held"))], 0
     for count in readers:
         both = f"join of {count:,}", f"restore on {count:,}"
@@ -219,11 +227,15 @@ def main(
         site = Site(store.address, store.port, store.nodes, store.logs, state, ranks_per_host, hosts_per_rack)
         crowd = Crowd(site, hosts, max(processes, math.ceil(hosts / _HOSTS_PER_PROCESS_MAX)))
         stack.callback(crowd.close)
-        (measurement := Measurement(store, crowd, rest_seconds * (Phase.REST in phases))).join("join", writers)
+        measurement = Measurement(store, crowd, rest_seconds * (Phase.REST in phases))
+        if Phase.REST in phases and not bucket:
+            crowd.prepare(LaunchId(stores.RUN, "none"), 0)  # until then their start takes the cores
+            measurement.idle()
+        measurement.join("join", writers)
         if Phase.COMMITS in phases or (readers and not crash):
-            measurement.commit(commits * (Phase.COMMITS in phases))
+            measurement.save("commit", "committed", commits * (Phase.COMMITS in phases))
         if phases & {Phase.SNAPSHOTS, Phase.FAULTS} or (readers and crash):
-            measurement.snapshot(snapshots)
+            measurement.save("snapshot", "held", snapshots)
             if Phase.REST in phases:
                 measurement.rest("rest after the snapshots")
         if Phase.FAULTS in phases:

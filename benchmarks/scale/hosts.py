@@ -184,14 +184,15 @@ class Host:
             self._connect()
         await asyncio.gather(*(rank.join() for rank in self._ranks))
 
-    async def save(self, step: int, is_snapshot: bool) -> tuple[str, float, float]:
-        """Return the outcome, and when the copy ended and the outcome came."""
+    async def save(self, step: int, is_snapshot: bool) -> tuple[str, float, float, float]:
+        """Return the outcome, and when the copy ended and the outcome came, and this process's CPU in between."""
         async with self._in_turn():
             saves, copied = [rank.stage(step, is_snapshot) for rank in self._ranks], clock.now()
+            cpu = time.process_time()
         if self._is_doomed:
             await self._replace_agent()
         outcomes = [await rank.outcome_of(save) for rank, save in zip(self._ranks, saves, strict=True)]
-        return max(outcomes), copied, clock.now()
+        return max(outcomes), copied, clock.now(), time.process_time() - cpu
 
     async def restore(self, want: Want) -> int:
         (step,) = set(await asyncio.gather(*(rank.restore(want) for rank in self._ranks)))
