@@ -81,6 +81,15 @@ class _Arenas:
     def free(self, slot: int) -> None:
         self._ready.discard(slot)
 
+    def allow(self, allowance: api.Allowance) -> None:
+        pass
+
+    def is_misplaced(self, slot: int) -> bool:
+        return False
+
+    def taken(self) -> int:
+        return 0
+
 
 class Worker:
     """Has the calls of a `Checkpointer`. Make and use it inside its process."""

@@ -4,7 +4,7 @@ import contextlib
 import copy
 import os
 import socket
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import Self
 
 from shardline.agent.link import HostLink
@@ -17,7 +17,7 @@ from shardline.hosting.network import ADDRESS_VARIABLE, own_address
 from shardline.objects.address import has_servers
 from shardline.objects.interface import Objects
 from shardline.protocol.agent_api import AgentTraffic, ArchiveSettings
-from shardline.protocol.coordinator_api import LaunchId, PutTrace
+from shardline.protocol.coordinator_api import PutTrace
 from shardline.protocol.messages import Done, Message
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import family_of, parse_address, parse_store
@@ -48,8 +48,6 @@ class HostContext:
         self.client = Client(token)
         self.objects, self.tier = objects, open_tier(self.client, objects)
         self.traffic = AgentTraffic()
-        self.others_hold_memory: Callable[[LaunchId], bool] = lambda _: False
-        """Whether another launch has snapshots on this host, whose memory may soon be free."""
         self.open_archive: OpenArchive | None = None
 
 
@@ -82,9 +80,6 @@ class AgentContext:
     @property
     def warm_address(self) -> str:
         return self.peer_address if self._shared.is_warm else ""
-
-    def others_hold_memory(self, launch: LaunchId) -> bool:
-        return self._shared.others_hold_memory(launch)
 
     def open_archive(self, settings: ArchiveSettings) -> Archive:
         assert self._shared.open_archive

@@ -6,10 +6,11 @@ from typing import Annotated, Any
 
 import typer
 
+from shardline.errors import InvalidInputError
 from shardline.format.records import check_run_name
+from shardline.runtime.sizes import bytes_of
 
 STEP_BOUNDS: dict[str, Any] = {"min": -(1 << 63), "max": (1 << 63) - 1, "metavar": "STEP"}
-_UNITS = {"": 1, "kB": 10**3, "KB": 10**3, "MB": 10**6, "GB": 10**9, "KiB": 2**10, "MiB": 2**20, "GiB": 2**30}
 
 Store = Annotated[
     str, typer.Option(envvar="SHARDLINE_STORE", help="A folder, s3://bucket/prefix or shardline://host:port,...")
@@ -35,7 +36,7 @@ def matches(name: str, globs: list[str] | None) -> bool:
 
 
 def parse_size(text: str) -> int:
-    match = re.fullmatch(r"(\d+(?:\.\d+)?) ?(kB|[KMG]i?B|)", text)
-    if not match:
-        raise typer.BadParameter(f"A size is like 500MB or 2GiB, not {text!r}.")
-    return int(min(float(match[1]) * _UNITS[match[2]], 1 << 62))
+    try:
+        return bytes_of(text)
+    except InvalidInputError as error:
+        raise typer.BadParameter(str(error)) from None

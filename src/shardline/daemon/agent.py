@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import signal
 import socket
@@ -35,6 +36,7 @@ from shardline.rpc.host_token import host_token, take_access_variables
 from shardline.rpc.metrics import Metric
 from shardline.rpc.racks import named_rack
 from shardline.rpc.server import listen
+from shardline.runtime.sizes import bytes_of
 from shardline.runtime.supervisor import END_IS_NEAR, name_for_the_roll
 
 _SHARED_MEMORY, _OFF = Path("/dev/shm"), Path("off")
@@ -48,6 +50,7 @@ VARIABLES = {
     "spill_dir": "SHARDLINE_SPILL_DIR",
     "local_dir": "SHARDLINE_LOCAL_DIR",
     "disk_writes": "SHARDLINE_DISK_WRITES",
+    "memory_budget": "SHARDLINE_MEMORY_BUDGET",
     "metrics": "SHARDLINE_AGENT_METRICS",
     "log_format": "SHARDLINE_LOG_FORMAT",
 }
@@ -65,6 +68,7 @@ class Settings(msgspec.Struct, frozen=True):
     log_format: LogFormat = LogFormat.TEXT
     local_dir: str | None = None
     disk_writes: float = WRITES_A_DAY
+    memory_budget: str | None = None
 
 
 def run_for_workers(store: str, host: str) -> None:
@@ -89,8 +93,10 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     if not settings.disk_writes >= 0:
         raise InvalidInputError(f"SHARDLINE_DISK_WRITES must be 0 or more, and is {settings.disk_writes}.")
     place = folder_name(store, host, token)
-    folders = _folders(place, None if memory_dir == _OFF else memory_dir, spill_dir)
-    folders = folders._replace(local=_local_folder(store, token, _path(settings.local_dir)))
+    budget = bytes_of(settings.memory_budget, VARIABLES["memory_budget"]) if settings.memory_budget else math.inf
+    local_dir = _path(settings.local_dir)
+    folders = _folders(place, None if memory_dir == _OFF else memory_dir, spill_dir, local_dir)
+    folders = folders._replace(local=_local_folder(store, token, local_dir))
     if stay and memory_dir is None:
         folders = folders._replace(memory=HostFolder(_SHARED_MEMORY / place, is_optional=True))
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
@@ -107,6 +113,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     role = Agent(store, token, peer_listener, settings.warm, host, folders, offices, _open_archive)
     role.rack, role.key_loans, role.process = rack, key_loans, name_for_the_roll()
     role.wear.writes_a_day = settings.disk_writes
+    role.limit_memory(budget)
 
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)
@@ -152,8 +159,8 @@ def _local_folder(store: str, token: str, root: Path | None) -> HostFolder | Non
     return HostFolder(root / folder_name(store, "local", token)) if root else None
 
 
-def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None) -> Folders:
-    """A folder that was named must be usable from the start. The temporary one is left alone until it is needed."""
+def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None, local_dir: Path | None) -> Folders:
+    """A folder that was named must be usable from the start. The default one is left alone until it is needed."""
     for variable, root in ("SHARDLINE_MEMORY_DIR", memory_dir), ("SHARDLINE_SPILL_DIR", spill_dir):
         if root and not root.is_absolute():  # an agent that a worker starts has another working folder
             raise InvalidInputError(f"{variable} must be an absolute path, and is {str(root)!r}.")
@@ -163,5 +170,5 @@ def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None) -> Fold
         except OSError as error:
             raise InvalidInputError(f"{variable} cannot be used: {error.strerror}: {error.filename}.") from None
     with contextlib.suppress(FileNotFoundError):  # as in a container whose file systems are all read-only
-        spill_dir = spill_dir or Path(tempfile.gettempdir())
+        spill_dir = spill_dir or local_dir or Path(tempfile.gettempdir())
     return Folders(*(HostFolder(root / name) if root else None for root in (memory_dir, spill_dir)))

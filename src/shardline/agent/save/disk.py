@@ -72,6 +72,19 @@ class Disk:
         self._unawaited.add(future := asyncio.get_running_loop().run_in_executor(_threads, job))
         future.add_done_callback(self._unawaited.discard)
 
+    async def nameless_file(self, folder: HostFolder | None) -> tuple[SharedMemory | None, int]:
+        """Return one for an arena, and the room that the folder has. One that fails or is in memory has none."""
+
+        def create(folder: HostFolder) -> tuple[SharedMemory | None, int]:
+            path, file = folder.new_file("arena-")
+            path.unlink()
+            return (None, 0) if _is_in_memory(file.fd) else (file, folder.free_bytes())
+
+        with contextlib.suppress(OSError):
+            if folder:
+                return await _on_disk(create, folder)
+        return None, 0
+
     async def close(self) -> None:
         if self._unawaited:
             await asyncio.wait(self._unawaited, timeout=DISK_HUNG_SECONDS)

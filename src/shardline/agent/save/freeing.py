@@ -12,8 +12,14 @@ import queue
 import threading
 from typing import cast
 
+from shardline.errors import StagingError
 from shardline.limits import RETRY_SECONDS
+from shardline.native.pages import HUGE_PAGE_BYTES
 from shardline.rpc.host_channel import Arena, SharedMemory
+from shardline.runtime.memory import RESERVE_BYTES, available_bytes
+
+_TAKERS = 32
+"""So many pieces of mirrors may be taking memory at once, in all the agents under one limit."""
 
 _dropped: queue.SimpleQueue[list[Arena]] = queue.SimpleQueue()
 """Each arena is in a list, so that taking it out leaves no other reference to it."""
@@ -24,6 +30,19 @@ _thread: threading.Thread | None = None
 
 class AgentArena(Arena):
     """Whoever drops the last reference to it does not wait for its memory to be freed."""
+
+    def allocate(self, start: int, size: int) -> None:
+        """Others count on the same free memory, such as the trainer and a second agent. So look before each step."""
+        stop = start + size
+        while start < stop:
+            if (free := available_bytes() - RESERVE_BYTES) < stop - start:
+                raise StagingError("The partner's memory has run out.")
+            step = int(min(free / _TAKERS + 2 * HUGE_PAGE_BYTES, stop - start))
+            step -= (start + step) % HUGE_PAGE_BYTES if start + step < stop else 0
+            super().allocate(start, step)
+            if start + step < stop:
+                os.posix_fallocate(self.fd, start, step)
+            start += step
 
     def __del__(self) -> None:
         if _thread is None or not hasattr(self, "view"):

@@ -3,13 +3,27 @@
 from shardline.agent.save import freeing
 from shardline.agent.save.folder import HostFolder
 from shardline.errors import StagingError
-from shardline.limits import ARENAS, MIB
+from shardline.limits import MIB
 from shardline.runtime.memory import RESERVE_BYTES, available_bytes
+
+_SLACK = 1 / 16
+"""Of the memory that is free, this much is left for the trainer to grow into, and for the agent's buffers."""
 
 
 def room(folder: HostFolder | None) -> float:
     """How many more bytes of arenas fit. `folder` is the one in memory, whose file system may have its own limit."""
     return _room_and_remedy(folder)[0]
+
+
+def room_with_slack(taken: int, folder: HostFolder | None) -> float:
+    """What a launch may take in all that has so much. Memory that is being freed counts, since arenas check again."""
+    ours = taken + freeing.pending_bytes()
+    return min((room(None) + ours) * (1 - _SLACK), room(folder) + ours)
+
+
+def is_short(taken: int) -> bool:
+    """Whether something has used up half of the slack that a launch with so much has left."""
+    return room(None) + freeing.pending_bytes() < taken * _SLACK / 2
 
 
 def require_room_for_mirror(size: int, folder: HostFolder | None) -> None:
@@ -18,19 +32,6 @@ def require_room_for_mirror(size: int, folder: HostFolder | None) -> None:
         raise StagingError(
             f"Holding another host's part of a snapshot needs {size / MIB:,.0f} MiB more memory on this host, and "
             f"{max(free, 0) / MIB:,.0f} MiB are available. {remedy}, or turn the mirror off with `mirror=False`."
-        )
-
-
-def require_room_for_snapshots(share: int, taken: int, is_mirrored: bool, folder: HostFolder | None) -> None:
-    """`share` is the size of this host's part of one snapshot, and `taken` is what its snapshots have so far."""
-    copies, (free, remedy) = 2 * ARENAS if is_mirrored else ARENAS, _room_and_remedy(folder)
-    # Memory that is being freed counts, since each arena and mirror is checked again as it is made.
-    if copies * share - taken > (free := free + freeing.pending_bytes()):
-        other = "turn the mirror off with `mirror=False`, which halves that"
-        raise StagingError(
-            f"Snapshots need {copies * share / MIB:,.0f} MiB of memory on this host, which is {copies} times what its "
-            f"ranks stage, and only {max(free + taken, 0) / MIB:,.0f} MiB are available. {remedy}, or "
-            f"{other if is_mirrored else 'use `save`. The mirror is off already'}."
         )
 
 

@@ -18,6 +18,7 @@ from shardline.format.segments import Scattered, checksum_blocks
 from shardline.limits import BLOCK_BYTES, KIB, SECTION_BYTES
 from shardline.native.copy import Copies
 from shardline.native.direct_io import ALIGNMENT, read_ranges_of, set_direct
+from shardline.native.hashing import hash_of
 from shardline.native.library import pointer_to
 from shardline.plan.boxes import Ints, starts_of
 from shardline.protocol.peer_api import Seal
@@ -191,6 +192,14 @@ class SealedPart:
 def require_not_overwritten(part: SealedPart) -> None:
     if part.content.is_overwritten:
         raise CopyLostError(TAKEN)
+
+
+async def require_digest(arena: Arena, digest: int) -> None:
+    found, data = 0, np.asarray(arena.view)[: arena.capacity]
+    for start in range(0, len(data), SECTION_BYTES):
+        found += await in_thread(hash_of, data[start : start + SECTION_BYTES], start)
+    if found % 2**64 != digest:
+        raise CopyLostError("Its arena on the host's disk is damaged.")
 
 
 def _cut(places: Ints, addresses: Ints, address: int, size: int) -> Ints:

@@ -115,6 +115,10 @@ class WarmCache:
             if kept.launch == launch:
                 kept.launch_ended_at = clock.now()
 
+    def bytes_of_ended_launches(self) -> int:
+        ended = (kept for kept in self._kept.values() if kept.launch_ended_at is not None)
+        return sum(arena.capacity for arena in {arena for kept in ended for arena in kept.arenas})
+
     def forget_ended_launches(self) -> None:
         self._kept = {save: kept for save, kept in self._kept.items() if kept.launch_ended_at is None}
 

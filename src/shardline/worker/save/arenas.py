@@ -12,11 +12,13 @@ import numpy as np
 
 from shardline.errors import StagingError
 from shardline.limits import MIB
-from shardline.protocol.agent_api import BlankFile, SignOfLife
+from shardline.plan.footing import Footing
+from shardline.protocol.agent_api import Allowance, BlankFile, SignOfLife
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime.memory import RESERVE_BYTES, available_bytes
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.devices import PageLocker
+from shardline.worker.save.on_disk import DiskArena
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
 """Extra room in each arena, so that it can be reused when plain values grow a little."""
@@ -31,17 +33,26 @@ _page_locked: weakref.WeakSet[Arena] = weakref.WeakSet()
 
 def lock_pages_once(arena: Arena, locker: PageLocker) -> None:
     """The finalizer keeps the arena mapped until it is unlocked, since a lock would outlive the mapping."""
-    if arena not in _page_locked:
+    if arena not in _page_locked and not arena.is_on_disk:
         _page_locked.add(arena)
         if unlock := locker(arena.view):
             weakref.finalize(arena, unlock).atexit = False
 
 
+class NotAllowedError(StagingError):
+    """The arena would take more memory than the agent has allowed so far."""
+
+
 class ArenaFiles:
-    """The empty files that an agent with a memory folder has given this rank for its next arenas."""
+    """What the agent has given this rank for its next arenas: an allowance, and empty files."""
 
     def __init__(self) -> None:
+        self.allowance = Allowance(Footing(), math.inf)
+        self.slots = weakref.WeakSet["ArenaSlot"]()
+        self.on_disk: SharedMemory | None = None
+        """With this, the next arena is made on the disk."""
         self.blanks = deque[SharedMemory]()
+        """Those in the agent's memory folder."""
         self._bytes_max = 0.0
         self._sign_of_life: SharedMemory | None = None
         _all_files.add(self)
@@ -88,6 +99,7 @@ class ArenaSlot:
     def __init__(self, rank: int, copy_thread: CopyThread, files: ArenaFiles) -> None:
         self._rank = rank
         self._files = files
+        files.slots.add(self)
         self._arena: Arena | None = None
         self._touched_bytes = 0
         self._is_touching = False
@@ -102,11 +114,23 @@ class ArenaSlot:
         arena = self._arena
         return arena is not None and self._touched_bytes >= arena.capacity and not self._awaits_lock
 
+    @property
+    def size_in_memory(self) -> int:
+        return arena.capacity - _SPARE_BYTES if (arena := self._arena) and not arena.is_on_disk else 0
+
+    @property
+    def taken(self) -> int:
+        return min(self._touched_bytes, self.size_in_memory)
+
+    @property
+    def is_misplaced(self) -> bool:
+        return (arena := self._arena) is not None and arena.is_on_disk == self._files.allowance.footing.is_in_memory
+
     def ready_arena(self, size: int) -> Arena | None:
         """Return the arena if a copy of this size needs no change to the slot."""
         arena = self._arena
         is_idle = self.is_ready and not self._is_touching and arena is self._arena
-        return arena if arena and is_idle and self._will_do(arena, size) else None
+        return arena if arena and is_idle and not arena.is_on_disk and self._will_do(arena, size) else None
 
     def prepare(self, size: int, locker: PageLocker | None) -> None:
         self._touch(arena := self._arena_of(size), math.inf)
@@ -129,8 +153,9 @@ class ArenaSlot:
                 self._begin_touching(self._arena_of(size), locker=locker)
 
     def arena_for_copy(self, size: int, deadline: float) -> Arena:
-        arena = self._arena_of(size)
-        if (untouched := arena.capacity - self._touched_bytes) and untouched > available_bytes() / _SHARES:
+        if isinstance(arena := self._arena_of(size), DiskArena):
+            arena.empty()
+        elif (untouched := arena.capacity - self._touched_bytes) and untouched > available_bytes() / _SHARES:
             self._touch(arena, deadline)
         else:  # with so much to spare, the copy may touch the pages as it goes
             self._reserve_the_rest(arena)
@@ -145,7 +170,8 @@ class ArenaSlot:
         """Give the arena's memory back, although the agent has it mapped."""
         arena, self._arena = self._arena, None
         if arena:
-            arena.give_up()
+            with contextlib.suppress(OSError):  # The disk has failed.
+                arena.give_up()
 
     def _take_own_thread(self) -> None:
         if not self._has_own_copy_thread:
@@ -158,14 +184,14 @@ class ArenaSlot:
                 self.free()  # The agent may have it mapped for long.
             self._arena = arena = None
             arena = _allocate(size + _SPARE_BYTES, self._rank, self._files)
-            self._arena, self._touched_bytes, self.may_be_too_large = arena, 0, False
+            self._arena, self._touched_bytes, self.may_be_too_large = arena, arena.capacity * arena.is_on_disk, False
         return arena
 
     def _will_do(self, arena: Arena, size: int) -> bool:
         """An arena that would end with the agent is replaced as soon as some agent offers a file."""
         if self.may_be_too_large and 4 * (size + 2 * _SPARE_BYTES) < 3 * arena.capacity:
             return False
-        has_name = arena.is_file and os.fstat(arena.fd).st_nlink > 0
+        has_name = arena.is_on_disk or (arena.is_file and os.fstat(arena.fd).st_nlink > 0)
         return arena.capacity >= size and (has_name or not self._files.has_file_for(size + _SPARE_BYTES))
 
     def _reserve_the_rest(self, arena: Arena) -> None:
@@ -217,9 +243,17 @@ class ArenaSlot:
 
 
 def _allocate(size: int, rank: int, files: ArenaFiles) -> Arena:
-    _require_room(size, 0, rank)
+    file, files.on_disk = files.on_disk, None
+    allowed = files.allowance.bytes_max - sum(each.size_in_memory for each in list(files.slots))
+    if not file:
+        if size - _SPARE_BYTES > max(allowed, 0):
+            raise NotAllowedError(
+                f"{_describe_need(size, rank)}, and may take {max(allowed, 0) / MIB:,.0f} MiB. Give the job more "
+                "memory or a larger SHARDLINE_MEMORY_BUDGET, or name a disk with room in SHARDLINE_SPILL_DIR."
+            )
+        _require_room(size, 0, rank)
     try:
-        return files.new_arena(size)
+        return DiskArena(file, size) if file else files.new_arena(size)
     except OSError as error:
         raise StagingError(f"{_describe_need(size, rank)}, and cannot get that memory: {error.strerror}.") from error
 
@@ -230,7 +264,7 @@ def _require_room(size: int, touched: int, rank: int) -> float:
     if size > (room := touched + available - RESERVE_BYTES - size * _PAGE_TABLES):
         raise StagingError(
             f"{_describe_need(size, rank)}, and only {max(room, 0) / MIB:,.0f} MiB of memory are available to it. "
-            "Each rank of the host needs its own. Give the job more memory, or declare its replicas."
+            "Give the job more memory, declare its replicas, or name a disk with room in SHARDLINE_SPILL_DIR."
         )
     return available
 

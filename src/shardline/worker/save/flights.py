@@ -6,7 +6,7 @@ from typing import Protocol
 
 from shardline.format.records import Attempt
 from shardline.limits import ARENAS
-from shardline.protocol.agent_api import Staged
+from shardline.protocol.agent_api import Allowance, Staged
 from shardline.protocol.coordinator_api import SnapshotStatus, Successor, Withdrawal
 from shardline.rpc.host_channel import Arena
 from shardline.states import transition
@@ -42,6 +42,13 @@ class Arenas(Protocol):
     def reserve(self, slot: int) -> None: ...
 
     def free(self, slot: int) -> None: ...
+
+    def allow(self, allowance: Allowance) -> None: ...
+
+    def is_misplaced(self, slot: int) -> bool:
+        """Whether it is in memory and belongs on the disk, or the other way round."""
+
+    def taken(self) -> int: ...
 
 
 @dataclass(eq=False)
@@ -95,8 +102,13 @@ class Flights:
     def all(self) -> list[Flight]:
         return self._flights
 
-    def count_ready_arenas(self) -> int:
-        return sum(map(self._arenas.is_ready, range(ARENAS)))
+    def taken(self) -> int:
+        return self._arenas.taken()
+
+    def allow(self, allowance: Allowance) -> None:
+        self._arenas.allow(allowance)
+        self._arenas_max = allowance.footing.arenas
+        self._shed(self._arenas_max)
 
     def undecided(self) -> list[Flight]:
         return [each for each in self._flights if each.state in (StateOnWorker.COPYING, StateOnWorker.STAGED)]
@@ -126,7 +138,7 @@ class Flights:
             if self._arenas_max == 1:
                 return f"the one arena that fits was still in use, for step {steps}."
             return f"all {self._arenas_max} arenas were still in use, for steps {steps}."
-        self._vacate(self._arenas_max - 1)
+        self._shed(self._arenas_max - 1)
         slots = self.free_slots()
         if flight.attempt.is_snapshot and self._keeps_room_for_saves and len(slots) == 1:
             for pending in self.undecided()[:1] if not saving else ():
@@ -140,13 +152,13 @@ class Flights:
         flight.state = transition(_NEXT, flight.state, state)
         if state is StateOnWorker.ENDED:
             self._flights, flight.staged = [each for each in self._flights if each is not flight], None
-            if self._takes_no_more:
-                self.free_idle_arenas()
         elif self._successor:
             self._reserve(2)
+        self._shed(self._arenas_max)
 
     def note_yielded(self, flight: Flight) -> None:
         flight.is_yielded = True
+        self._shed(self._arenas_max)
 
     def note_commit(self, flight: Flight) -> None:
         if flight.state is not StateOnWorker.VACATED:
@@ -179,17 +191,21 @@ class Flights:
             return []
         return [each for each in self._flights if each.is_yielded and each.state is StateOnWorker.KEPT]
 
-    def _vacate(self, most: int) -> None:
-        """Take the arenas of the oldest yielded snapshots, until no more than so many are in use."""
-        for flight in self._yielded()[: max(len(self._in_arenas()) - most, 0)]:
-            flight.state, flight.staged = transition(_NEXT, flight.state, StateOnWorker.VACATED), None
-        vacated = [each for each in self._flights if each.state is StateOnWorker.VACATED]
-        for flight in vacated[:-_VACATED_MAX]:
-            self.move(flight, StateOnWorker.ENDED)
+    def _shed(self, most: int) -> None:
+        """Take arenas from the oldest yielded snapshots until at most so many are in use, and free what must go."""
+        for flight in self._yielded():
+            if self._arenas.is_misplaced(flight.slot) or len(self._in_arenas()) > most:
+                flight.state, flight.staged = transition(_NEXT, flight.state, StateOnWorker.VACATED), None
+        forgotten = [each for each in self._flights if each.state is StateOnWorker.VACATED][:-_VACATED_MAX]
+        self._flights = [each for each in self._flights if each not in forgotten]
+        wanted = () if self._takes_no_more else self.free_slots()
+        for slot in filter(self.is_free, range(ARENAS)):
+            if slot not in wanted or self._arenas.is_misplaced(slot):
+                self._arenas.free(slot)
 
     def _reserve(self, count: int) -> None:
         """The first slot is left to `prepare`, which does not hold the lock."""
-        for slot in filter(self.is_free, () if self._takes_no_more else range(1, count)):
+        for slot in () if self._takes_no_more else sorted({*self.free_slots()} & {*range(1, count)}):
             self._arenas.reserve(slot)
 
     def _reluctance(self, slot: int) -> tuple[bool, ...]:

@@ -1,0 +1,166 @@
+"""Keeps a launch's footing on this host, and tells each worker what it may take. See journal/a-footing.md.
+
+A worker takes no more than its allowance, and asks before it would. It still checks the free memory as it goes.
+"""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+
+from shardline.agent.save import memory
+from shardline.agent.save.room import Room
+from shardline.agent.worker_channel import WorkerChannel
+from shardline.limits import ARENAS, MIB
+from shardline.plan.footing import Footing, choose_footing
+from shardline.protocol.agent_api import Allowance
+from shardline.protocol.coordinator_api import LaunchMember
+from shardline.rpc.host_channel import SharedMemory
+from shardline.runtime.tasks import TaskScope
+
+log = logging.getLogger(__name__)
+
+
+@dataclass
+class _Rank:
+    member: LaunchMember
+    channel: WorkerChannel
+    size: int | None = None
+    """What it stages, once it has said so."""
+    taken: int = 0
+    told: Allowance | None = None
+
+
+class Allowances:
+    def __init__(self, room: Room, mirror_bytes: Callable[[], int], on_change: Callable[[], None]) -> None:
+        self.footing = Footing()
+        self._room, self._mirror_bytes, self._on_change = room, mirror_bytes, on_change
+        self._ranks: dict[int, _Rank] = {}
+        """By nonce."""
+        self._memory = self._disk = 0.0
+        """What the launch may take, with what it has."""
+        self._ceiling = math.inf
+        """It never rises, since a trainer that has needed the memory once may need it again at any moment."""
+        self._measured_for = 0, 0
+        """The share, and the bytes that other launches had."""
+        self._background = TaskScope()
+        self._making_room: asyncio.Task[str] | None = None
+
+    @property
+    def taken(self) -> int:
+        return sum(each.taken for each in self._writers()) + self._mirror_bytes()
+
+    def add(self, member: LaunchMember, channel: WorkerChannel) -> None:
+        if not member.read_only:
+            self._ranks[member.nonce] = _Rank(member, channel)
+
+    def note_taken(self, member: LaunchMember, taken: int) -> None:
+        if rank := self._ranks.get(member.nonce):
+            rank.taken = taken
+
+    def note_joined(self, member: LaunchMember) -> None:
+        """Until the share is known, the ranks get equal parts of what is free."""
+        if (rank := self._ranks.get(member.nonce)) and not rank.told:
+            free = self._room.budget_left()
+            with contextlib.suppress(OSError):  # The worker looks for itself too.
+                free = self._measure()
+            self._tell(rank, Allowance(self.footing, free / max(len(self._writers()), 1)))
+
+    def note_shortage(self) -> None:
+        """A worker has found less memory than it was allowed. Its limit need not be this agent's."""
+        self._fall_to(self.taken)
+
+    def is_settled(self, sizes: Mapping[int, int], is_snapshot: bool) -> bool:
+        """Hear what the ranks have staged. A snapshot must wait while dead jobs make room for a better footing."""
+        for rank in self._writers():
+            rank.size = sizes.get(rank.member.rank, rank.size)
+        if not is_snapshot:
+            return True
+        if self._making_room:
+            return self._making_room.done() and self._settle()
+        if self._circumstances() == self._measured_for:
+            return True
+        has_grown = self._share() > self._measured_for[0]
+        self._memory = self._measure() if has_grown else max(self._memory, self._measure())
+        if has_grown and self._choose().arenas < ARENAS:
+            self._making_room = self._background.spawn(self._make_room())
+            self._making_room.add_done_callback(lambda _: self._on_change())
+            return False
+        return self._settle()
+
+    async def grant(self, member: LaunchMember, size: int) -> tuple[str, SharedMemory | None]:
+        """Answer a worker that has no room for an arena: what is in the way, and a file on the disk if one fits."""
+        self._ranks[member.nonce].size = size
+        obstacle = await self._make_room()
+        self._decide()
+        file, free = await self._room.disk.nameless_file(self._room.folders.spill)
+        return obstacle, file if size <= free else None
+
+    def review(self) -> None:
+        """Give memory back if the trainer has grown into the slack."""
+        with contextlib.suppress(OSError):  # There is no descriptor to look with.
+            if self._share() and (taken := self.taken) and memory.is_short(taken):
+                self._fall_to(self._measure())
+
+    async def close(self) -> None:
+        await self._background.close()
+
+    def _fall_to(self, ceiling: float) -> None:
+        if ceiling < self._ceiling:
+            self._ceiling, self._memory = ceiling, self._memory or ceiling
+            self._background.spawn(self._make_room()).add_done_callback(lambda _: self._decide())
+            if self._choose().arenas:  # otherwise it takes the disk to tell
+                self._decide()
+
+    async def _make_room(self) -> str:
+        obstacle = await self._room.make()
+        for folder in self._room.disk.folder, self._room.folders.spill:
+            self._disk = self._disk or (await self._room.disk.nameless_file(folder))[1]
+        self._memory = max(self._memory, self._measure())  # Ranks that are taking theirs make it look like less.
+        return obstacle
+
+    def _settle(self) -> bool:
+        self._making_room, self._measured_for = None, self._circumstances()
+        self._decide()
+        return True
+
+    def _decide(self) -> None:
+        if not (share := self._share()):
+            return
+        footing = self._choose()
+        for_arenas = min(self._memory, self._ceiling) - footing.mirrors * share if footing.is_in_memory else 0
+        if not footing.arenas:  # With no disk, a worker may use the slack before it refuses.
+            footing, for_arenas = Footing(1, 0), self._room.budget_left() + self.taken
+        if footing != self.footing:
+            log.info("With a share of %.0f MiB, this host has %s", share / MIB, footing)
+            self.footing = footing
+            self._on_change()
+        for rank in self._writers():
+            part = share / len(self._writers()) if rank.size is None else rank.size
+            self._tell(rank, Allowance(footing, for_arenas * max(part, 1) / share))
+
+    def _choose(self) -> Footing:
+        writers = self._writers()
+        is_mirrored = all(each.member.mirror and each.member.world_size > len(writers) for each in writers)
+        return choose_footing(self._share(), min(self._memory, self._ceiling), self._disk, is_mirrored)
+
+    def _tell(self, rank: _Rank, allowance: Allowance) -> None:
+        if allowance != rank.told:
+            rank.told = allowance
+            rank.channel.send(allowance)
+
+    def _measure(self) -> float:
+        return min(self._room.memory_for(self.taken), self._ceiling)
+
+    def _circumstances(self) -> tuple[int, int]:
+        return self._share(), self._room.bytes_taken() - self.taken
+
+    def _share(self) -> int:
+        """A rank that has not said its size yet is taken to be like the others."""
+        known = [each.size for each in self._writers() if each.size is not None]
+        return sum(known) * len(self._writers()) // max(len(known), 1)
+
+    def _writers(self) -> list[_Rank]:
+        return [each for each in self._ranks.values() if each.member.epoch and not each.member.left]

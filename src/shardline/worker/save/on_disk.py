@@ -1,0 +1,94 @@
+"""An arena that is a file on the host's disk, for a rank whose state does not fit in memory a second time.
+
+The kernel can drop its pages whenever the trainer needs the memory. The disk may fail or rot, so no write to it may
+raise a signal, and the agent checks what it reads against a digest of the sources.
+"""
+
+import contextlib
+import errno
+import mmap
+import os
+import struct
+from collections.abc import Iterator
+
+import numpy as np
+
+from shardline.errors import StagingError
+from shardline.native.copy import Copies, catching_faults
+from shardline.rpc.host_channel import Arena, SharedMemory
+from shardline.runtime.threads import start_daemon
+from shardline.worker.copy_thread import Latch
+
+_GENERATION = struct.Struct("q")
+_FLUSH_SECONDS = 0.005
+
+
+class DiskArena(Arena):
+    is_on_disk = True
+
+    def __init__(self, file: SharedMemory, size: int) -> None:
+        super().__init__(file.detach())
+        os.ftruncate(self.fd, size + -size % mmap.PAGESIZE + _GENERATION.size)
+        self._generation = 0
+        self.mapped()
+
+    @property
+    def generation(self) -> int:
+        return self._generation
+
+    def begin_overwriting(self) -> None:
+        self._generation += 1
+        os.pwrite(self.fd, _GENERATION.pack(self._generation), self.capacity)
+
+    def empty(self) -> None:
+        """Call this before each copy. The kernel would otherwise read every page from the disk before it is written."""
+        try:
+            self.give_up()
+            os.posix_fallocate(self.fd, 0, len(self.view))
+        except OSError as error:
+            raise StagingError(
+                f"The state does not fit in memory, and SHARDLINE_SPILL_DIR cannot take it: {error.strerror}."
+            ) from None
+        self.digest = 0
+
+    def copy(self, parts: Copies, deadline: float) -> bool:
+        with self.writing():
+            return parts.run(deadline) and self._add(parts.moved(np.array(0), -self.pointer), deadline)
+
+    def read_back(self, deadline: float) -> bool:
+        """Take the digest from the file itself, if some of its bytes have no source in the host's memory."""
+        self.digest = 0
+        with self.writing():
+            return self._add(Copies(np.array([[self.pointer, 0, 1, self.capacity, 1, 1]])), deadline)
+
+    @contextlib.contextmanager
+    def writing(self) -> Iterator[None]:
+        """Have pages written as they are filled. The kernel waits for those, but kills for ones that are only dirty."""
+
+        def flush() -> None:
+            try:
+                while not is_over.wait(_FLUSH_SECONDS):
+                    os.fdatasync(self.fd)
+                os.fdatasync(self.fd)
+            except OSError as error:
+                errors.append(error)
+            finally:
+                is_flushed.set()
+
+        is_over, is_flushed, errors = Latch(), Latch(), list[OSError]()
+        start_daemon(flush, "shardline-flush")
+        try:
+            with catching_faults():
+                yield
+        except BufferError:
+            errors.append(OSError(errno.EIO, os.strerror(errno.EIO)))
+        finally:
+            is_over.set()
+        is_flushed.wait()
+        if errors:
+            raise StagingError(f"SHARDLINE_SPILL_DIR has failed: {errors[0].strerror}.")
+
+    def _add(self, sources: Copies, deadline: float) -> bool:
+        if (found := sources.hashes(deadline)) is not None:
+            self.digest = ((self.digest or 0) + int(found.sum())) % 2**64
+        return found is not None
