@@ -162,6 +162,31 @@ def compare(steps: list[int], resumed: list[dict[str, Any]]) -> dict[str, Any]:
     return {"steps": max(steps), "redone": max(steps) - step, "restore_seconds": max(r["seconds"] for r in resumed)}
 
 
+def start_network(names: tuple[str, ...], bucket_mbit: float) -> Network:
+    enter_own_namespaces()
+    network = Network(dict.fromkeys(names) | {"bucket": bucket_mbit}, 9000, "bfifo limit 1000000")
+    hosts = "127.0.0.1 localhost\n" + "".join(f"{address} {name}\n" for name, address in network.addresses.items())
+    for name, text in ("hosts", hosts), ("nsswitch.conf", "hosts: files\n"):  # torchrun would wait 5 s for a DNS server
+        Path("/run", name).write_text(text)
+        subprocess.run(["mount", "--bind", f"/run/{name}", f"/etc/{name}"], check=True)
+    os.environ.update(GLOO_SOCKET_IFNAME="wire", OMP_NUM_THREADS="1", TORCH_DISABLE_SHARE_RDZV_TCP_STORE="1")
+    for host in names:
+        network.unplug(host)
+    return network
+
+
+@contextlib.contextmanager
+def start_bucket(root: Path, network: Network) -> Iterator[S3Server]:
+    with contextlib.ExitStack() as stack:
+        with open("/proc/self/ns/net") as router:
+            Path("/run/netns/router").symlink_to(f"/proc/self/fd/{router.fileno()}")
+            move_to("bucket")
+            server = stack.enter_context(S3Server(root, network.addresses["bucket"]))
+            move_to("router")
+        os.environ.update(server.env, AWS_ALLOW_HTTP="true")
+        yield server
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__,
@@ -177,24 +202,11 @@ def main() -> None:
     parser.add_argument("--grace", type=float, default=30, help="Seconds from SIGTERM to SIGKILL.")
     parser.add_argument("--keep", type=Path, help="A new folder in which to leave the logs.")
     options = parser.parse_args()
-    enter_own_namespaces()
-    network = Network(dict.fromkeys(_HOSTS) | {"bucket": options.mbit}, 9000, "bfifo limit 1000000")
-    hosts = "127.0.0.1 localhost\n" + "".join(f"{address} {name}\n" for name, address in network.addresses.items())
-    for name, text in ("hosts", hosts), ("nsswitch.conf", "hosts: files\n"):  # torchrun would wait 5 s for a DNS server
-        Path("/run", name).write_text(text)
-        subprocess.run(["mount", "--bind", f"/run/{name}", f"/etc/{name}"], check=True)
-    os.environ.update(GLOO_SOCKET_IFNAME="wire", OMP_NUM_THREADS="1", TORCH_DISABLE_SHARE_RDZV_TCP_STORE="1")
-    for host in _HOSTS:
-        network.unplug(host)
+    network = start_network(_HOSTS, options.mbit)
     with contextlib.ExitStack() as stack:
         root = options.keep or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         if "bucket" in options.stores:
-            with open("/proc/self/ns/net") as router:
-                Path("/run/netns/router").symlink_to(f"/proc/self/fd/{router.fileno()}")
-                move_to("bucket")
-                server = stack.enter_context(S3Server(root, network.addresses["bucket"]))
-                move_to("router")
-            os.environ.update(server.env, AWS_ALLOW_HTTP="true")
+            server = stack.enter_context(start_bucket(root, network))
         for kind in options.stores:
             for row in options.rows:
                 (folder := root / f"{kind}-{row}").mkdir(parents=True)

@@ -1,4 +1,4 @@
-"""The two jobs that are modelled, and the arithmetic from measurements to a day. A target's figures are all assumed."""
+"""The jobs that are modelled, and the arithmetic from measurements to a day. A target's figures are all assumed."""
 
 import math
 from collections.abc import Mapping
@@ -165,3 +165,34 @@ def day_of_snapshots(target: Target, call_ms: float, losses: Mapping[str, list[L
             redone += times / len(own) * (since_commit(target, target.interval) if loss.redone is None else loss.redone)
             restores += times / len(own) * (target.leader + loss.restore)
     return Day(DAY / target.step * call_ms / 1e3, redone, restores)
+
+
+class Tenant(NamedTuple):
+    """The third target. Times are in seconds, and the last three count restarts a day."""
+
+    share_gb: float = 335
+    step: float = 120
+    copy: float = 0.5
+    disk: float = 28
+    commit: float = 374
+    interval: float = 1200
+    same_hosts: float = 2
+    other_hosts: float = 1 / 2
+    rollbacks: float = 1 / 7
+
+
+TENANT = Tenant()
+
+
+def day_of_a_tenant(stall_ratio: float, same_hosts: Loss, download: float) -> Day:
+    """Every restart also loses the half step that it cuts short, and its notice is too short for a commit.
+
+    What a rollback does again is the user's choice, so only its restore counts.
+    """
+    since_commit = TENANT.interval / 2 + TENANT.commit
+    redone = since_commit if same_hosts.redone is None else same_hosts.redone + TENANT.step / 2
+    return Day(
+        DAY / TENANT.step * TENANT.copy * stall_ratio,
+        TENANT.same_hosts * redone + TENANT.other_hosts * since_commit,
+        TENANT.same_hosts * same_hosts.restore + (TENANT.other_hosts + TENANT.rollbacks) * download,
+    )

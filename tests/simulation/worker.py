@@ -69,8 +69,8 @@ class _AgentEnd(WorkerChannel):
 class _Arenas:
     """Says which arenas are ready as a real rank's would, but with no thread that prepares them."""
 
-    def __init__(self) -> None:
-        self._ready = {0}
+    def __init__(self, stager: Stager) -> None:
+        self._ready, self.taken = {0}, stager.taken
 
     def is_ready(self, slot: int) -> bool:
         return slot in self._ready
@@ -87,9 +87,6 @@ class _Arenas:
     def is_misplaced(self, slot: int) -> bool:
         return False
 
-    def taken(self) -> int:
-        return 0
-
 
 class Worker:
     """Has the calls of a `Checkpointer`. Make and use it inside its process."""
@@ -103,12 +100,12 @@ class Worker:
         timeout: float,
         memory: ProcessMemory | None = None,
     ) -> None:
-        self.protocol = WorkerProtocol(launch, member, self._send, _Arenas(), memory)
+        no_thread: Any = None
+        self._stager = Stager(member.rank, member.world_size, no_thread)
+        self.protocol = WorkerProtocol(launch, member, self._send, _Arenas(self._stager), memory)
         self.on_news: Callable[[], None] = lambda: None
         self.on_hanging_up: Callable[[], None] = lambda: None
         self._cluster, self._process, self._timeout = cluster, process, timeout
-        no_thread: Any = None
-        self._stager = Stager(member.rank, member.world_size, no_thread)
         self._link: _AgentEnd | None = None
         self._answers: asyncio.Queue[tuple[api.Answer, SharedMemory | None, _AgentEnd]] = asyncio.Queue()
         self._calls = 0
@@ -293,4 +290,4 @@ class Worker:
     async def _beat(self) -> None:
         while True:
             await asyncio.sleep(1)
-            self._send(api.Alive(), None)
+            self._send(api.Alive(self._stager.taken()), None)

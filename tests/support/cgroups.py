@@ -26,6 +26,12 @@ class MemoryGroup:
         words = self._events.read_text().split()
         return int(words[words.index("oom_kill") + 1])
 
+    @property
+    def used(self):
+        """The bytes that the kernel cannot drop, apart from its own."""
+        stat = dict(line.split() for line in (self.path / "memory.stat").read_text().splitlines())
+        return int(stat.get("rss") or stat["anon"]) + int(stat["shmem"])
+
     def end_processes(self):
         def is_empty():
             pids = (self.path / "cgroup.procs").read_text().split()

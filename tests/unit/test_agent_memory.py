@@ -15,10 +15,11 @@ import pytest
 from shardline.agent.context import AgentContext, HostContext
 from shardline.agent.save import freeing, memory
 from shardline.agent.save.saves import HostSaves
-from shardline.agent.save.state import Staging
+from shardline.agent.save.state import Staging, StateOnHost
 from shardline.agent.server import Conversation
 from shardline.format.records import Attempt
-from shardline.limits import ARENAS, MIB
+from shardline.limits import MIB
+from shardline.plan.footing import Footing
 from shardline.protocol.agent_api import Staged
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
 from shardline.rpc.host_channel import Arena, SharedMemory
@@ -111,18 +112,40 @@ def test_the_mirrors_of_a_launch_go_when_it_ends() -> None:
     asyncio.run(main())
 
 
+async def footing_after_a_snapshot(saves: HostSaves, taken: float) -> tuple[int, int]:
+    (staged, arena), (member,) = staged_of(9, MIB), saves._members()
+    saves.allowances.add(member, mock.Mock())
+    saves.allowances.note_taken(member, int(taken * MIB))
+    saves.stage(0, Staging(None, staged, arena))
+    while saves.own[staged.attempt].state is StateOnHost.STAGING:
+        await saves.pack(False)
+        await asyncio.sleep(0)
+    assert saves.own[staged.attempt].failure is None
+    return saves.footing.arenas, saves.footing.mirrors
+
+
 @pytest.mark.parametrize(
-    ("arenas", "shares_free", "fits"), [(ARENAS, 3.5, True), (ARENAS, 2.5, False), (1, 3.5, False)]
+    ("taken", "free", "budget", "footing"),
+    [(3, 3.5, 99, (3, 3)), (3, 2.5, 99, (2, 2)), (1, 3.5, 99, (2, 2)), (1, 0.2, 99, (1, 0)), (1, 99, 3.9, (2, 0))],
 )
-def test_a_new_agent_counts_the_arenas_that_its_workers_have(arenas: int, shares_free: float, fits: bool) -> None:
+def test_an_agent_counts_the_arenas_that_its_workers_have(taken, free, budget, footing) -> None:
     async def main() -> None:
-        saves, (staged, arena) = saves_of_rank_0(), staged_of(9, MIB)
-        staged.arenas = arenas
-        saves.stage(0, Staging(None, staged, arena))
-        with mock.patch.object(memory, "available_bytes", lambda: memory.RESERVE_BYTES + shares_free * MIB):
-            await saves.pack(False)
-            await saves._context.room.make()
-            await saves.pack(False)
-        assert (saves.own[staged.attempt].failure is None) == fits
+        room = (saves := saves_of_rank_0())._context.room
+        room.budget, room.taken_by_launches = budget * MIB, lambda: saves.allowances.taken
+        with mock.patch.object(memory, "available_bytes", lambda: memory.RESERVE_BYTES + free * MIB):
+            assert await footing_after_a_snapshot(saves, taken) == footing
+
+    asyncio.run(main())
+
+
+def test_the_footing_falls_for_good_when_the_trainer_grows_into_the_slack() -> None:
+    async def main() -> None:
+        saves = saves_of_rank_0()
+        assert await footing_after_a_snapshot(saves, 6) == (3, 3)
+        for free, footing in (-0.1, Footing(3, 3)), (-32, Footing(1, 0)), (99, Footing(1, 0)):
+            with mock.patch.object(memory, "available_bytes", return_value=memory.RESERVE_BYTES + free * MIB):
+                saves.allowances.review()
+                await saves.allowances.grant(saves._members()[0], MIB)
+            assert saves.footing == footing
 
     asyncio.run(main())

@@ -78,6 +78,11 @@ RUNS = {
     "speed.host_disk": Tiny("--mib 8 --tries 1", "read: "),
     "speed.mirror": Tiny("--size 8MiB --mirrors 3", r"\d missed", "mirror", judges_speed=True),
     "speed.transfer": Tiny("--megabytes 1", "import", "transfer"),
+    "tenant": Tiny(
+        "--rows kills --free 200 --ways snapshot --store folder --megabytes 2",
+        r"(?s)killed for memory \| 0 of 1, 0 unfinished.*Seconds lost a day: \d",
+        has_own_network=True,
+    ),
 }
 RUN_ELSEWHERE = {"failures", "failures.soak", "lost_time", "rivals.trainer_torchtitan", "speed.interfaces"}
 NO_BENCHMARKS = {"__main__", "failures.drill", "lost_time.job", "lost_time.rank", "plot"}

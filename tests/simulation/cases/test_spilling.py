@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import re
 import weakref
 from dataclasses import replace
 from typing import Any
@@ -239,14 +238,13 @@ def test_an_upload_goes_on_from_the_disk() -> None:
     play(script, Shape(domains=3, section_blocks=1))
 
 
-def test_with_a_full_disk_the_new_job_is_told_whose_snapshot_is_in_its_way(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_with_a_full_disk_the_new_job_makes_do_with_the_memory_that_is_left(monkeypatch: pytest.MonkeyPatch) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         await strand(cluster, history)
         cluster.host_folders.full_disks.add("host0")
         job = start_a_job_that_needs_the_memory(cluster, history, monkeypatch)
-        assert "dead job of run 'main'" in (await outcomes(job, 1))[0]
-        assert await job.changed.until(lambda: job.errors, 10)
-        assert re.search(r"StagingError.*dead job of run .*main.*No space left.*Snapshots need 6 MiB", job.errors[0])
+        assert await outcomes(job, 2) == ["held"] * 2 and not job.errors
+        assert any("dead job of run 'main'" in text and "No space left" in text for _, _, text in cluster.trace)
         assert bytes_held_on(cluster, "host0", MODEL.run) and not cluster.host_folders.files()
         await require_the_snapshot(cluster, history)
 

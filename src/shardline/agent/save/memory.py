@@ -23,7 +23,7 @@ def room_with_slack(taken: int, folder: HostFolder | None) -> float:
 
 def is_short(taken: int) -> bool:
     """Whether something has used up half of the slack that a launch with so much has left."""
-    return room(None) + freeing.pending_bytes() < taken * _SLACK / 2
+    return available_bytes() + freeing.pending_bytes() < (RESERVE_BYTES + taken * _SLACK) / 2
 
 
 def require_room_for_mirror(size: int, folder: HostFolder | None) -> None:
