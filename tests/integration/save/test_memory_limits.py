@@ -1,4 +1,4 @@
-"""Under a real cgroup's limit a job commits or is refused, and the kernel kills none of its processes."""
+"""Under a real cgroup's limit a job commits, from the disk if need be, and the kernel kills none of its processes."""
 
 import contextlib
 import os
@@ -59,7 +59,7 @@ def test_a_job_with_room_for_just_one_copy_commits_and_resumes(place):
     assert run_job(place, "resumed", STATE + 260 * MIB) == {"done"}
 
 
-@pytest.mark.parametrize(("kind", "free", "outcome"), [("untouched", 480, "refused"), ("replicas", 340, "done")])
+@pytest.mark.parametrize(("kind", "free", "outcome"), [("untouched", 480, "done"), ("replicas", 340, "done")])
 def test_a_job_with_no_room_for_a_copy_still_restores(tmp_path, kind, free, outcome):
     """Arrays that have no pages yet must not lose them to an arena, and an owner's cache must fit beside the state."""
     run_job(tmp_path, "first", 4 * STATE)

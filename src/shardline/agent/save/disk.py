@@ -82,7 +82,7 @@ class Disk:
 
         with contextlib.suppress(OSError):
             if folder:
-                return await _on_disk(create, folder)
+                return await self.call(create, folder)
         return None, 0
 
     async def close(self) -> None:

@@ -9,6 +9,7 @@ from bisect import bisect_right
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import groupby
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +25,7 @@ from shardline.plan.boxes import Ints, starts_of
 from shardline.protocol.peer_api import Seal
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime.buffers import for_a_disk
+from shardline.runtime.memory import lanes
 from shardline.runtime.tasks import in_thread, maybe_in_thread, run_all
 
 TAKEN = "A worker has written to the arena of this snapshot."
@@ -49,7 +51,7 @@ class InMemory:
         self._pointers = np.array([each.pointer for each in arenas], np.int64)
 
     @classmethod
-    def end_to_end(cls, arena: Arena, size: int) -> "InMemory":
+    def end_to_end(cls, arena: Arena, size: int) -> Self:
         return cls([arena], np.array([[0, 0, size]], np.int64), [arena.generation])
 
     @property
@@ -96,6 +98,27 @@ class InMemory:
 
     def _places(self, address: int, size: int) -> Ints:
         return _cut(self.places, self._addresses, address, size)
+
+
+class InFiles(InMemory):
+    """A part's bytes in arenas that are files on the disk. Their mappings would thrash a small cache."""
+
+    async def read(self, address: int, size: int) -> Scattered:
+        return Scattered.of(await self.read_bytes(address, size))
+
+    async def read_bytes(self, address: int, size: int) -> memoryview:
+        await in_thread(self.copy_to, buffer := for_a_disk(size)[:size], address, size)
+        return buffer
+
+    def copy_to(self, buffer: memoryview, address: int, size: int) -> None:
+        try:
+            for arena, offset, length in self.places_of(address, size):
+                os.posix_fadvise(arena.fd, 0, 0, os.POSIX_FADV_RANDOM)
+                if os.preadv(arena.fd, [buffer[:length]], offset) < length:
+                    raise CopyLostError("Its arena on the host's disk is cut short.")
+                buffer = buffer[length:]
+        except OSError as error:
+            raise CopyLostError(f"Its arena on the host's disk cannot be read: {error.strerror}.") from None
 
 
 class OnDisk:
@@ -166,13 +189,15 @@ class SealedPart:
 
     async def views(self, address: int, size: int) -> list[memoryview]:
         """Return these bytes for a socket."""
-        if isinstance(self.content, InMemory):
-            return self.content.views(address, size)
-        return [await self.content.read_bytes(address, size)]
+        if isinstance(self.content, InFiles | OnDisk | Lost):
+            return [await self.content.read_bytes(address, size)]
+        return self.content.views(address, size)
 
     async def take_checksums(self) -> NDArray[np.uint64]:
         sections = map(self._checksum_section, range(0, self.seal.size, SECTION_BYTES))
-        return np.concatenate([np.zeros(0, np.uint64), *await run_all(sections, _SECTIONS_AT_ONCE)])
+        is_read = isinstance(self.content, InFiles | OnDisk)
+        at_once = lanes(_SECTIONS_AT_ONCE, SECTION_BYTES) if is_read else _SECTIONS_AT_ONCE
+        return np.concatenate([np.zeros(0, np.uint64), *await run_all(sections, at_once)])
 
     async def checksum(self, address: int, size: int) -> NDArray[np.uint64]:
         data = await self.read(address, size)
@@ -195,9 +220,11 @@ def require_not_overwritten(part: SealedPart) -> None:
 
 
 async def require_digest(arena: Arena, digest: int) -> None:
-    found, data = 0, np.asarray(arena.view)[: arena.capacity]
-    for start in range(0, len(data), SECTION_BYTES):
-        found += await in_thread(hash_of, data[start : start + SECTION_BYTES], start)
+    found, content = 0, InFiles.end_to_end(arena, arena.capacity)
+    for start in range(0, content.size, SECTION_BYTES):
+        data = await content.read_bytes(start, min(SECTION_BYTES, content.size - start))
+        found += await in_thread(hash_of, np.asarray(data), start)
+        del data
     if found % 2**64 != digest:
         raise CopyLostError("Its arena on the host's disk is damaged.")
 

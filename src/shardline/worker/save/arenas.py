@@ -116,11 +116,11 @@ class ArenaSlot:
 
     @property
     def size_in_memory(self) -> int:
-        return arena.capacity - _SPARE_BYTES if (arena := self._arena) and not arena.is_on_disk else 0
+        return len(arena.view) - _SPARE_BYTES if (arena := self._arena) and not arena.is_on_disk else 0
 
     @property
     def taken(self) -> int:
-        return min(self._touched_bytes, self.size_in_memory)
+        return self._touched_bytes if self.size_in_memory else 0
 
     @property
     def is_misplaced(self) -> bool:
