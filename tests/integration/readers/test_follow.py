@@ -5,7 +5,7 @@ import pytest
 from harness import PATIENCE, eventually, in_background, split, tensor_of
 
 from integration.save.test_snapshots import snapshot
-from shardline import Admin, InvalidInputError, LaunchError, NotFoundError
+from shardline import Admin, InvalidInputError, LaunchError, NotFoundError, NotSavedError
 
 
 class Followers:
@@ -59,6 +59,18 @@ def test_a_follower_of_held_reads_each_snapshot_once_and_has_none_committed(stor
         followers.loops.clear()
         with pytest.raises(InvalidInputError, match="leave `every` out"):
             next(readers.ranks[0].follow({}, 2, held=True))
+
+
+def test_a_follower_of_held_leaves_a_snapshot_that_a_rewind_has_abandoned(store, run):
+    with store.launch(run, 2) as job, store.launch(run, 3, read_only=True) as readers:
+        job.commit(1)
+        followers = Followers(readers, held=True)
+        assert snapshot(job, 2) == {"held"} and followers.next() == 2
+        Admin(store.store).rewind(run, 1)
+        assert in_background(followers.next).result(PATIENCE) == 1
+        followers.loops.clear()
+        with pytest.raises(NotSavedError):
+            job.each(lambda ckpt: ckpt.close())
 
 
 def test_one_rank_keeps_its_step_though_the_others_have_gone_on(store, run):

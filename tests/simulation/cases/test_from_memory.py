@@ -302,6 +302,22 @@ def test_readers_cost_a_live_job_no_snapshot_however_slow_or_dead(upload_seconds
     play(script, SHAPE)
 
 
+def test_commits_for_a_reader_count_as_rescues_and_put_off_none_of_the_job_s_own():
+    async def script(cluster, history):
+        actions = [Action("save"), *[Action("snapshot", 0.5)] * 500]
+        await outcomes(job := start(cluster, history, OLD, actions, commit_every=15), 3)
+        cut_from_peers(cluster, "host5")
+        reader = start(cluster, history, ["host5"], [HELD] * 100, read_only=True)
+        await asyncio.sleep(10)
+        assert [each.is_rescue for each in history.commits][:3] == [False, True, True]
+        await asyncio.sleep(12)
+        assert [each.is_rescue for each in history.commits].count(False) == 2
+        for each in (job, reader):
+            each.kill()
+
+    play(script, SHAPE)
+
+
 @pytest.mark.parametrize(("is_dead", "serves_from"), [(True, 0), (True, 1), (False, 0)])
 def test_a_rescue_gives_way_to_a_restore_and_a_live_job_does_not(is_dead, serves_from):
     async def script(cluster, history):

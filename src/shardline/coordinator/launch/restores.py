@@ -232,8 +232,7 @@ class Restores:
                 return None
             if record.adopted or saves.membership.are_workers_failing(record.world_size, now):
                 return None
-            if not saves.schedule.is_requested:
-                saves.schedule.request(lost.sequence, False, now)
+            saves.schedule.request_for_a_reader(lost.sequence, now)
             return saves
         return None
 
@@ -285,4 +284,7 @@ def _has_news(run: Run, launches: Iterable[Saves], cursor: Cursor) -> bool:
         ):
             return saves.ledger.record.epoch != cursor.snapshot[0] or newest.sequence > cursor.snapshot[1]
     read = ResumePoint(serial=cursor.commit or 0, epoch=cursor.snapshot[0], sequence=cursor.snapshot[1])
+    lenders = (each for each in run.launches if each.epoch == read.epoch and each.committed_sequence < read.sequence)
+    if any(rules.is_void(run, each) for each in lenders):  # as after a rewind
+        return True
     return cursor.commit is None or any(each.serial != rules.serial_of(run, read) for each in run.checkpoints[-1:])
