@@ -56,6 +56,8 @@ RELAY_SECONDS_MAX = 60.0
 # Each group of waits below ends with the order that they must keep.
 
 WORKER_HEARTBEAT_SECONDS = 1.0
+RETURN_SECONDS = 2 * WORKER_HEARTBEAT_SECONDS
+"""Without a memory folder only its workers have a dead agent's parts, and they need this long to find another."""
 SILENT_WORKER_SECONDS = 3.0
 """A worker that has sent no heartbeat for this long no longer counts as alive."""
 assert 2 * WORKER_HEARTBEAT_SECONDS < SILENT_WORKER_SECONDS

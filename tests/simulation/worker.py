@@ -240,7 +240,7 @@ class Worker:
 
     def _die(self) -> None:
         """The kernel closes a dead worker's files, and those that were on their way to it."""
-        self._stager.files.begin_anew(None)
+        self._stager.files.close()
         if link := self._link:
             link.to_agent.put_nowait(None)
             link.has_worker = False

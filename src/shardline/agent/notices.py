@@ -70,7 +70,7 @@ class Notices:
             self._on_change()
 
     def _is_safe(self, launch: HostLaunch) -> bool:
-        return not any(each.saves.may_yet_commit() for each in self._launches() if _goes_with(each, launch))
+        return all(each.saves.is_safe() for each in self._launches() if _goes_with(each, launch))
 
     async def _until(self, launch: HostLaunch, condition: Callable[[], bool]) -> None:
         while not await launch.changed.until(condition, RETRY_SECONDS):  # other launches' news does not wake it

@@ -100,7 +100,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     if stay and memory_dir is None:
         folders = folders._replace(memory=HostFolder(_SHARED_MEMORY / place, is_optional=True))
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
-    former = former_ports(folders)  # the leader asks there before it gives a held snapshot up
+    former = former_ports(folders.of_this_host)  # the leader asks there before it gives a held snapshot up
     if peer_ports != "off":
         try:
             peer_listener = listen_for_peers(store, peer_ports, former)

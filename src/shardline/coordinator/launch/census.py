@@ -19,7 +19,7 @@ from shardline.coordinator.records import hosts
 from shardline.coordinator.records.hosts import Host
 from shardline.errors import AuthenticationError, ShardlineError
 from shardline.format.records import Launch
-from shardline.limits import CONTROL_SECONDS, FALLBACK_SECONDS, LOST_HOST_SECONDS, WORKER_HEARTBEAT_SECONDS
+from shardline.limits import CONTROL_SECONDS, FALLBACK_SECONDS, LOST_HOST_SECONDS, RETURN_SECONDS
 from shardline.protocol.census import Holding
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.peer_api import AskHolding, Told
@@ -33,8 +33,6 @@ from shardline.runtime.tasks import run_all
 _ROUND_SECONDS = 1.0
 _RANKS_PER_SECOND = 4096
 """The hosts of a large launch are asked less often, and get longer to call before each costs a new connection."""
-RETURN_SECONDS = 2 * WORKER_HEARTBEAT_SECONDS
-"""Without a memory folder only its workers have a dead agent's parts, and they need this long to find another."""
 _LAUNCHES_KEPT = 1024
 
 

@@ -42,6 +42,8 @@ class Count(NamedTuple):
     """Whether the launch is known to have held a snapshot, which may be committed by now."""
     newest_whole: int = 0
     """The sequence of the newest snapshot that was known to be whole before the hosts were asked."""
+    accounted_for: Sequence[int] = ()
+    """Hosts whose parts no silent host can have, since all possible holders have died and their disks have answered."""
 
 
 class Choice(NamedTuple):
@@ -80,7 +82,8 @@ def choose(count: Count, needs_outcome: bool = False) -> Choice:
     counted_on = (each for each in later if each.attempt.is_snapshot and patience[each] >= LOST_HOST_SECONDS)
     missed = max((each for each in counted_on if each.stage), key=lambda each: each.sequence, default=None)
     is_blind = not witnesses and (count.may_hide_a_snapshot or count.may_hide_a_save)
-    seconds = max([0.0 if witnesses or count.has_ended else LAST_WORD_SECONDS, *patience.values()])
+    hopes = (patience[each] for each in later if ranks[each.attempt].issuperset(count.accounted_for))
+    seconds = max([0.0 if witnesses or count.has_ended else LAST_WORD_SECONDS, *hopes])
     if is_blind:
         may_be_held = count.may_hide_a_snapshot and count.is_mirrored
         seconds = max(seconds, SILENT_HOLDER_SECONDS if may_be_held else LOST_HOST_SECONDS)

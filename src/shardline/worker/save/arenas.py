@@ -54,20 +54,22 @@ class ArenaFiles:
         self.blanks = deque[SharedMemory]()
         """Those in the agent's memory folder."""
         self._bytes_max = 0.0
-        self._sign_of_life: SharedMemory | None = None
+        self._signs_of_life: dict[bool, SharedMemory | None] = {}
+        """An agent that finds this rank's snapshots knows that it lives, for as long as these are open."""
         _all_files.add(self)
 
     def hear(self, message: SignOfLife | BlankFile, file: SharedMemory | None) -> None:
         if isinstance(message, SignOfLife):
-            self.begin_anew(file)
+            self._signs_of_life[message.is_local] = file
+            if not message.is_local:
+                self.blanks.clear()
         elif file:
             self._bytes_max = message.bytes_max
             self.blanks.append(file)
 
-    def begin_anew(self, sign_of_life: SharedMemory | None) -> None:
-        """An agent that finds this rank's snapshots knows that it lives, for as long as `sign_of_life` is open."""
+    def close(self) -> None:
         self.blanks.clear()
-        self._sign_of_life = sign_of_life
+        self._signs_of_life.clear()
 
     def has_file_for(self, size: int) -> bool:
         return bool(self.blanks) and size <= self._bytes_max
@@ -82,7 +84,7 @@ class ArenaFiles:
 def _let_go_in_child() -> None:
     """A data loader that outlives its trainer must not pass for it."""
     for files in list(_all_files):
-        files.begin_anew(None)
+        files.close()
 
 
 _all_files: weakref.WeakSet[ArenaFiles] = weakref.WeakSet()
