@@ -22,6 +22,7 @@ from simulation.cluster import ROOT, TOKEN, Cluster
 from simulation.copies import COPY, rehearsed
 from simulation.disk import Drive, Folder
 from simulation.etcd import MEMBERS
+from simulation.local_disks import kill_all, strike_a_disk
 from simulation.loop import Process
 from simulation.snapshot_checks import launches_on
 
@@ -96,6 +97,8 @@ class Storm:
         if self._has_snapshots:
             kinds |= {self._stop_agent: 1, self._rot_mirror: 2, self._lack_memory: 1.5}
             kinds |= {self._slow_host: 2, self._lose_rack: 0.7 * bool(self._cluster.racks)}
+        if self._cluster.shape.has_local_disks:
+            kinds |= {self._sick_local_disk: 5, self._kill_all: 1}
         # Each seed leaves some kinds out and stresses others, since a bug that needs three of a kind hides in a mix.
         weights = [weight * self._random.choice([0, 1, 1, 1, 3]) + 1e-9 for weight in kinds.values()]
         self._cluster.loop.call_later(seconds, self._is_over.set)
@@ -158,6 +161,13 @@ class Storm:
                 cluster.need_memory(host)
             await asyncio.wait([suffering], timeout=0.1)
         cluster.host_folders.full_disks.difference_update(full)
+
+    async def _sick_local_disk(self) -> None:
+        await strike_a_disk(self._cluster, self._choose(self._cluster.hosts), lambda: self._last("local disk"))
+
+    async def _kill_all(self) -> None:
+        self._begin("all of the hosts' processes killed", "")
+        kill_all(self._cluster, self._cluster.hosts)
 
     async def _rot_mirror(self) -> None:
         if rot_snapshot(self._cluster, self._choose(self._cluster.hosts), in_mirror=True):

@@ -29,6 +29,8 @@ def traced(cluster: Cluster, with_messages: bool = False) -> Iterator[None]:
         if cluster.shape.group_ranks < GROUP_RANKS:
             undo.enter_context(as_if_large())
         undo.enter_context(patch("shardline.hosting.door.new_secret", lambda: clock.random().randbytes(32)))
+        if cluster.shape.has_local_disks:
+            undo.enter_context(cluster.host_folders.watching_syncs())
         logger.propagate = False
         logger.setLevel(logging.INFO)
         logger.addHandler(handler)

@@ -3,6 +3,7 @@
 import asyncio
 
 from shardline.errors import RefusedError, StorageError
+from simulation.local_disks import Kill, play_kill
 from simulation.programs import Action
 from simulation.serverless.cluster import FAR_DESK, FAR_HOSTS
 from simulation.serverless.faults import next_request
@@ -20,6 +21,10 @@ async def resumes(story):
     await story.until(lambda: story.cluster.is_tidy() and not story.auditor.garbage(), 10, "deleting the garbage")
     records = story.cluster.bucket.under(f"{RUN}/records")
     assert len(records) <= _RECORDS_MAX + 1, f"the run has {len(records)} records"
+
+
+async def all_are_killed(story):
+    await play_kill(story.cluster, story.history, story.model, Kill.draw(story.cluster.random))
 
 
 async def _stalled_reader(story):

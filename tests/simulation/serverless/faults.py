@@ -6,6 +6,7 @@ from collections import Counter
 from shardline.errors import StorageError
 from shardline.runtime.tasks import wait_for_event
 from simulation.faults import among
+from simulation.local_disks import kill_all, strike_a_disk
 from simulation.objects import STORM, Weather
 from simulation.serverless.cluster import FAR_HOSTS
 
@@ -56,6 +57,8 @@ class BucketStorm:
             self._slow_storage: 1,
             self._full_quota: 0.5,
         }
+        if self._cluster.shape.has_local_disks:
+            kinds |= {self._sick_local_disk: 4, self._kill_all: 1}
         weights = [weight * random.choice([0, 1, 1, 1, 3]) + 1e-9 for weight in kinds.values()]
         self._cluster.loop.call_later(seconds, self._is_over.set)
         async with asyncio.TaskGroup() as group:
@@ -79,6 +82,12 @@ class BucketStorm:
 
     async def _kill(self, host, _):
         self._cluster.kill(f"agent@{host}")
+
+    async def _kill_all(self, *_):
+        kill_all(self._cluster, self._cluster.training_hosts)
+
+    async def _sick_local_disk(self, host, _):
+        await strike_a_disk(self._cluster, host, self._last)
 
     async def _kill_worker(self, host, _):
         for process in [each for each in self._processes_on(host) if each.name.startswith("launch")][:1]:

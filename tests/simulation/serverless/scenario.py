@@ -7,7 +7,7 @@ from shardline.runtime.tasks import cancel_all
 from simulation.objects import Weather
 from simulation.programs import Action, Model, Scheduler
 from simulation.serverless.cluster import FAR_HOSTS, READ_ONLY_HOST, BucketCluster
-from simulation.serverless.endings import ENDINGS, resumes
+from simulation.serverless.endings import ENDINGS, all_are_killed, resumes
 from simulation.serverless.faults import BucketStorm
 from simulation.serverless.story import RUN, BucketStory
 
@@ -17,10 +17,10 @@ _LATE_SECONDS = 35.0
 """By then all late writes have landed."""
 
 
-def draw_cluster(loop, group_ranks):
+def draw_cluster(loop, has_local_disks, group_ranks):
     random = loop.random
     shape = {"latency": random.choice([0.0002, 0.002, 0.01]), "is_warm": random.random() < 0.4}
-    shape["group_ranks"] = group_ranks
+    shape |= {"group_ranks": group_ranks, "has_local_disks": has_local_disks}
     cluster = BucketCluster(loop, random.randint(2, 4), keeps_files=random.random() < 0.2, **shape)
     cluster.bucket.weather = Weather(random.choice([(0.0002, 0.002), (0.001, 0.02)]))
     return cluster
@@ -46,7 +46,7 @@ async def storm_and_check(cluster, has_snapshots, seed):
         terminal.kill()
     (ending,) = random.choices(list(ENDINGS), list(ENDINGS.values()))
     try:
-        for phase in resumes, ending:
+        for phase in resumes, *[all_are_killed] * cluster.shape.has_local_disks, ending:
             cluster.phase = phase.__name__.replace("_", " ")
             await phase(story)
     except (AssertionError, ShardlineError) as error:
