@@ -94,9 +94,9 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
         raise InvalidInputError(f"SHARDLINE_DISK_WRITES must be 0 or more, and is {settings.disk_writes}.")
     place = folder_name(store, host, token)
     budget = bytes_of(settings.memory_budget, VARIABLES["memory_budget"]) if settings.memory_budget else math.inf
-    local_dir = _path(settings.local_dir)
-    folders = _folders(place, None if memory_dir == _OFF else memory_dir, spill_dir, local_dir)
-    folders = folders._replace(local=_local_folder(store, token, local_dir))
+    local = _local_folder(store, token, _path(settings.local_dir))
+    folders = _folders(place, None if memory_dir == _OFF else memory_dir, spill_dir)
+    folders = folders._replace(spill=local if local and not spill_dir else folders.spill, local=local)
     if stay and memory_dir is None:
         folders = folders._replace(memory=HostFolder(_SHARED_MEMORY / place, is_optional=True))
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
@@ -159,7 +159,7 @@ def _local_folder(store: str, token: str, root: Path | None) -> HostFolder | Non
     return HostFolder(root / folder_name(store, "local", token)) if root else None
 
 
-def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None, local_dir: Path | None) -> Folders:
+def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None) -> Folders:
     """A folder that was named must be usable from the start. The default one is left alone until it is needed."""
     for variable, root in ("SHARDLINE_MEMORY_DIR", memory_dir), ("SHARDLINE_SPILL_DIR", spill_dir):
         if root and not root.is_absolute():  # an agent that a worker starts has another working folder
@@ -170,5 +170,5 @@ def _folders(name: str, memory_dir: Path | None, spill_dir: Path | None, local_d
         except OSError as error:
             raise InvalidInputError(f"{variable} cannot be used: {error.strerror}: {error.filename}.") from None
     with contextlib.suppress(FileNotFoundError):  # as in a container whose file systems are all read-only
-        spill_dir = spill_dir or local_dir or Path(tempfile.gettempdir())
+        spill_dir = spill_dir or Path(tempfile.gettempdir())
     return Folders(*(HostFolder(root / name) if root else None for root in (memory_dir, spill_dir)))
