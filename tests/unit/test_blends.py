@@ -56,9 +56,9 @@ def stored(arrays: Sequence[Any], replicas: int, per_host: int, damaged: int | N
     try:
         plan.copy_check.compare(*zip(*reports, strict=True), lambda rank: f"h{rank // per_host}")
     except InvalidInputError as error:
-        assert not plan.tallies_cancel(reports)
+        assert not plan.tallies_cancel(reports, with_values=False)
         return str(error)
-    assert plan.tallies_cancel(reports)
+    assert plan.tallies_cancel(reports, with_values=True)
     return box
 
 

@@ -64,7 +64,9 @@ def verdict(copies: list[Copy], per_host: int) -> list[str] | str:
         said = plan.copy_check.compare(*zip(*reports, strict=True), {}.get)
     except InvalidInputError as error:
         said = str(error)
-    assert plan.tallies_cancel(reports) == (said == [])
+    assert plan.tallies_cancel(reports, with_values=True) == (said == [])
+    if len(hosts) > 1 or not isinstance(said, list):
+        assert plan.tallies_cancel(reports, with_values=False) == isinstance(said, list)
     return said
 
 

@@ -41,6 +41,8 @@ class FindCombiner(Message):
     agent: int
     address: api.PeerAddress
     lost: api.PeerAddress = ""
+    hosts_the_leader: bool = False
+    """Then it is not appointed, and speaks for itself until another is."""
     lists_all: bool = False
 
 

@@ -10,8 +10,10 @@ from shardline.agent.save.host_layout import HostLayout
 from shardline.coordinator.launch import planner
 from shardline.coordinator.launch.planner import Planner
 from shardline.coordinator.launch.save import CachedPlan
+from shardline.plan.boxes import OWN_COPIES
+from shardline.plan.copies import CopyCheck
 from shardline.plan.fingerprints import NOT_TAKEN
-from shardline.protocol.coordinator_api import Watched
+from shardline.protocol.coordinator_api import HostStatus, Watched
 from shardline.protocol.restore_api import GetManifestHeader
 from simulation.cases.test_from_memory import HELD, restored
 from simulation.cases.test_outages import change_leader
@@ -76,6 +78,52 @@ def test_tallies_that_do_not_cancel_cost_no_step_whose_copies_agree(monkeypatch,
         assert await outcomes(job, 4) == [good] * 4 and set(verdicts) == {False}
 
     spoil_reports_of_the_last_host(monkeypatch, without_hashes)
+    play(script, SHAPE)
+
+
+def fingerprints_sent(cluster, steps):
+    def note(_, __, message):
+        for save in message.saves if isinstance(message, HostStatus) else ():
+            if isinstance(save.fingerprints, tuple):
+                steps.add(save.attempt.step)
+
+    return among(cluster.taps, note)
+
+
+def test_hosts_go_back_to_tallies_once_copies_agree_again(monkeypatch):
+    async def script(cluster, history):
+        job = start(cluster, history, [*[Action("snapshot", after_seconds=1)] * 5, FOR_GOOD])
+        with fingerprints_sent(cluster, steps := set()):
+            assert await outcomes(job, 2) == ["held"] * 2
+            with monkeypatch.context() as patch:
+                spoil_reports_of_the_last_host(patch, lambda _, found: found + (1 << 32))
+                assert (await outcomes(job, 3))[-1].startswith("failed")
+            assert (await outcomes(job, 5))[-2:] == ["held"] * 2
+        assert steps == {1, 3}
+
+    play(script, SHAPE)
+
+
+def test_plain_values_that_differ_in_every_step_cost_a_snapshot_no_fingerprints_and_its_commit_warns(monkeypatch):
+    def with_a_loss(model, axis, rank, *rest):
+        return state(model, axis, rank, *rest) | {"loss": float(rank), OWN_COPIES: None}
+
+    def compare_and_note(*arguments):
+        warnings.append(compare(*arguments))
+        return warnings[-1]
+
+    async def script(cluster, history):
+        job = start(cluster, history, [*[Action("snapshot", after_seconds=1)] * 4, FOR_GOOD])
+        with fingerprints_sent(cluster, steps := set()):
+            assert await outcomes(job, 4) == ["held"] * 4
+        assert steps == {1} and len(warnings) == 1
+        job.kill()
+        await asyncio.sleep(20)
+        assert len(warnings) == 2 and warnings[-1][0].startswith("'loss' differs")
+
+    state, compare, warnings = Model.state, CopyCheck.compare, []
+    monkeypatch.setattr(Model, "state", with_a_loss)
+    monkeypatch.setattr(CopyCheck, "compare", compare_and_note)
     play(script, SHAPE)
 
 

@@ -33,7 +33,7 @@ async def commit(
     assert save.plan and save.upload
     plan, stored_as = save.plan, SaveId(run, save.upload.serial)
     _require_assigned(plan, reports)
-    warnings = await compare_copies(plan, [each.found for each in reports], save.barrier)
+    warnings = await compare_copies(plan, [each.found for each in reports], save)
     figures, nans = await maybe_in_thread(KIB * (plan.tensor_count + len(reports)), join_figures, plan, reports)
     await branches.release_ended(context.records, run)
 
@@ -65,18 +65,16 @@ async def commit(
     save.move(StateOnLeader.COMMITTED)
 
 
-async def compare_copies(
-    plan: CachedPlan, found: Sequence[Fingerprints | Tally], barrier: SaveBarrier
-) -> tuple[str, ...]:
+async def compare_copies(plan: CachedPlan, found: Sequence[Fingerprints | Tally], save: LeaderSave) -> tuple[str, ...]:
     """Raise unless the ranks' copies agree, and return the warnings.
 
     A snapshot must pass this before it is whole, so that none is held which its commit would refuse.
     """
     if len(fingerprints := [each for each in found if not isinstance(each, Tally)]) < len(found):
-        if not plan.tallies_cancel(found):
+        if not plan.tallies_cancel(found, save.compares_values):
             raise InternalError("The leader was about to pass over tallies that do not cancel.")
         return ()
-    samples, deviations = zip(*fingerprints, strict=True)
+    (samples, deviations), barrier = zip(*fingerprints, strict=True), save.barrier
     size = sum(map(len, samples))
     warnings = tuple(await maybe_in_thread(size, plan.copy_check.compare, samples, deviations, barrier.host_of))
     if warnings and barrier.has_latecomers:

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Sequence, ValuesView
 from contextlib import suppress
 
 from shardline.coordinator.context import LeaderContext
-from shardline.coordinator.launch.save import CachedPlan, LeaderSave
+from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLeader
 from shardline.coordinator.launch.stored_plans import Made, StoredPlans
 from shardline.errors import InvalidInputError
 from shardline.format.manifest import build_index
@@ -41,7 +41,10 @@ class Planner:
         self._to_store: Made | None = None
         """The last plan, if it is large."""
         self._plans_made = 0
-        self._has_doubted = False
+        self.have_values_differed = False
+        """See `LaunchView.wants_fingerprints`."""
+        self._doubted: set[LeaderSave] = set()
+        """The saves whose tallies have not cancelled, until their fingerprints have come."""
         self._planning = asyncio.Lock()
         self._catching_up: asyncio.Task[None] | None = None
 
@@ -63,7 +66,7 @@ class Planner:
     @property
     def tallied(self) -> tuple[bytes, int]:
         """See `LaunchView.tallied`."""
-        if self._last and self._last.copy_check.sample_bytes > UNTALLIED_BYTES_MAX and not self._has_doubted:
+        if self._last and is_worth_tallying(self._last) and not self._doubted:
             return self._last.digest, self._plans_made
         return b"", self._plans_made
 
@@ -71,17 +74,23 @@ class Planner:
     def is_busy(self) -> bool:
         return self._planning.locked()
 
-    def can_compare(self, plan: CachedPlan, found: Sequence[Fingerprints | Tally]) -> bool:
+    def can_compare(self, save: LeaderSave, plan: CachedPlan, found: Sequence[Fingerprints | Tally]) -> bool:
         """Whether the hosts have said enough of their copies. If not, `tallied` has changed, and they will say more.
 
-        Tallies that do not cancel tell nothing of the cause. A job whose copies have differed once is likely to do so
-        again, so from then on this leader has it send all its fingerprints.
+        Tallies that do not cancel tell nothing of the cause, so the hosts must send that save's fingerprints.
         """
         plans = {each.plan_digest for each in found if isinstance(each, Tally)}
         is_cheap = sum(not isinstance(each, Tally) for each in found) <= _TALLIED_HERE_MAX
-        if not plans or (plans == {plan.digest} and is_cheap and plan.tallies_cancel(found)):
+        agree = plans == {plan.digest} and is_cheap and plan.tallies_cancel(found, False)
+        if agree and not plan.tallies_cancel(found, True):
+            self.have_values_differed, agree = True, not save.compares_values
+        if agree or not plans:
+            self._doubted = {
+                each for each in self._doubted if each is not save and each.state is not StateOnLeader.ENDED
+            }
             return True
-        self._has_doubted |= self.tallied[0] in plans
+        if self._last and self._last.digest in plans:
+            self._doubted.add(save)
         return False
 
     def passes_by_earlier_plan(self, snapshot: LeaderSave) -> bool:
@@ -91,12 +100,10 @@ class Planner:
         """
         if self._last or not (snapshot.is_snapshot and snapshot.barrier.is_complete):
             return False
-        digest, found = (
-            snapshot.barrier.plan_digest(),
-            map(snapshot.barrier.parts.fingerprints.get, snapshot.barrier.parts),
-        )
-        numbers = [each.number if isinstance(each, Tally) and each.plan_digest == digest else None for each in found]
-        if passes := cancel_out(numbers):
+        digest, parts = snapshot.barrier.plan_digest(), snapshot.barrier.parts
+        found = map(parts.fingerprints.get, parts)
+        sums = [each.sums if isinstance(each, Tally) and each.plan_digest == digest else None for each in found]
+        if passes := cancel_out(sums, snapshot.compares_values):
             snapshot.earlier_plan = digest
         return passes
 
@@ -156,6 +163,10 @@ class Planner:
                 self.keep_stored()
             assert self._last
             return self._last
+
+
+def is_worth_tallying(plan: CachedPlan) -> bool:
+    return plan.copy_check.sample_bytes > UNTALLIED_BYTES_MAX
 
 
 def make_plan(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
