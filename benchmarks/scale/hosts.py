@@ -98,6 +98,9 @@ class _Rank:
     def is_ready(self, slot: int) -> bool:
         return True
 
+    def is_misplaced(self, slot: int) -> bool:
+        return False
+
     def reserve(self, slot: int) -> None:
         pass
 
@@ -297,7 +300,7 @@ def _play(pipe: Connection, site: Site, numbers: range) -> None:
             run_server(main, None, list)
     except BaseException as error:
         logging.exception("The hosts %s have failed", numbers)
-        pipe.send(error)
+        pipe.send(error.__context__ if isinstance(error, SystemExit) else error)
     finally:
         os._exit(1)
 
