@@ -101,6 +101,12 @@ class _Rank:
     def is_misplaced(self, slot: int) -> bool:
         return False
 
+    def taken(self) -> int:
+        return 0
+
+    def allow(self, allowance: object) -> None:
+        pass
+
     def reserve(self, slot: int) -> None:
         pass
 
