@@ -293,10 +293,6 @@ class LeaderClient:
         if len(self._addresses) > 1:
             await run_all(map(beat, list(self._addresses)), at_once=len(self._addresses))
 
-    def is_here(self) -> bool:
-        """Whether this process hosts the leader."""
-        return False
-
     def doubt(self) -> None:
         """Another host says that the leader may have changed. Here the next call finds that out by itself."""
 

@@ -156,11 +156,8 @@ class GroupMember(LeaderClient):
             return Passed(Failure.of(error))
 
     async def _list_combiners(self) -> list[str]:
-        return (await self._leader.call(self._question(lists_all=True), Combining)).of_all
-
-    def _question(self, lost: str = "", lists_all: bool = False) -> FindCombiner:
-        is_here = self._leader.is_here()
-        return FindCombiner(self._launch, self._group, self._agent, self._address(), lost, is_here, lists_all)
+        request = FindCombiner(self._launch, self._group, self._agent, self._address(), lists_all=True)
+        return (await self._leader.call(request, Combining)).of_all
 
     def _unpack(self, passed: Passed, reply_type: type[R]) -> R:
         if isinstance(passed.reply, Failure):
@@ -195,7 +192,8 @@ class GroupMember(LeaderClient):
     async def _find(self, lost: str) -> str:
         """Return a combiner that has just been heard. Raise if the coordinator does not answer."""
         for _ in range(_TRIES):
-            if (named := (await self._ask_the_leader(self._question(lost))).address) in ("", self._address()):
+            request = FindCombiner(self._launch, self._group, self._agent, self._address(), lost)
+            if (named := (await self._ask_the_leader(request)).address) in ("", self._address()):
                 break
             self._leader.hang_up()
             if found := await self._ask_peer(named):
@@ -214,7 +212,7 @@ class GroupMember(LeaderClient):
     async def ask_for(self, request: FindCombiner) -> Combining:
         """Ask for a host of a restart. If this one is of its group, it goes on combining."""
         if self.has_group() and (request.launch, request.group) == (self._launch, self._group):
-            request = self._question()
+            request = FindCombiner(self._launch, self._group, self._agent, self._address())
         return await self._leader.call(request, Combining)
 
     async def _ask_peer(self, address: str, lost: str = "") -> str:
