@@ -32,6 +32,9 @@ spec:
       securityContext: {runAsNonRoot: true, runAsUser: 1000, seccompProfile: {type: RuntimeDefault}}
       volumes:
         - {name: memory, emptyDir: {medium: Memory}} # snapshots outlive a restart of the agent here
+        # Here they outlive the pod and a reboot, for a pod that comes to the same node. The folder must belong to the
+        # user. Where hostPath is forbidden, use a local PersistentVolume with no fsGroup, or leave this out.
+        - {name: local, hostPath: {path: /mnt/nvme/shardline, type: Directory}}
       initContainers:
         - name: agent
           restartPolicy: Always # this makes it a sidecar
@@ -39,7 +42,10 @@ spec:
           command: [shardline, agent, --stay]
           envFrom:
             - secretRef: {name: shardline-job}
+          env:
+            - {name: SHARDLINE_LOCAL_DIR, value: /local}
           volumeMounts: # give both containers the store's volume too, if that is a folder
+            - {name: local, mountPath: /local}
             - {name: memory, mountPath: /dev/shm}
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           resources:

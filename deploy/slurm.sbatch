@@ -20,6 +20,9 @@ settings=/etc/shardline/job-$(id -un).env
 if [ -n "${JOB_ENV:-}" ] || [ -e "$settings" ]; then . "${JOB_ENV:-$settings}"; fi
 # What an agent that Slurm kills has not committed stays here for this user's next job on the node.
 SHARDLINE_MEMORY_DIR=${SHARDLINE_MEMORY_DIR-/dev/shm}
+# With a folder on the node's own disk, snapshots also outlive SIGKILL, an emptied /dev/shm and a reboot. The epilog must
+# leave it alone, and it wears the drive.
+# SHARDLINE_LOCAL_DIR=/local/$USER/shardline
 TORCH_DISABLE_SHARE_RDZV_TCP_STORE=1 # or ranks that `torchrun --max-restarts` starts again may hang
 set +a
 

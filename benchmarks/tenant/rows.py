@@ -2,17 +2,23 @@
 
 import random
 import shutil
+import signal
+import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from statistics import median
 from typing import Any
 
+from benchmarks.lost_time.model import TENANT
 from benchmarks.tenant.hosts import HOSTS, RANKS, Job, Site, job
+from shardline.limits import NOTICE_SECONDS
 
 Figures = dict[str, Any]
 WAYS = "snapshot", "overlap", "save", "commit", "restore", "growth", "one-limit", "dcp"
 FREE = 0.2, 0.4, 1.05, 1.2, 2.3, 4.4, 8
+_NOTICE_SHARE = 30 / TENANT.step
+"""The notice lasts that much of a step."""
 _SETTLED_STEP = 3
 """From here on every arena has been used or made ready."""
 
@@ -53,6 +59,41 @@ def crash(site: Site) -> Iterator[Figures]:
             figures = restart([death["dies"]], [each for each in resumed if each["at"] > death["at"]])
             yield {"is_in_a_copy": way == "overlap"} | figures | _of_memory(running)
         site = _with_new_run(site)
+
+
+def notice(site: Site) -> Iterator[Figures]:
+    """With 1.2 shares free, SIGTERM leaves time only for the local disk. New pods come to the same disks."""
+    yield _ended(site, "SHARDLINE_LOCAL_DIR", site.step_seconds * _NOTICE_SHARE)
+
+
+def killed(site: Site) -> Iterator[Figures]:
+    """All is killed with no notice, with 1.2 shares free and with 8. New pods come to the same disks."""
+    for free in 1.2, 8:
+        yield {"free": free} | _ended(site, "SHARDLINE_LOCAL_DIR", None, free)
+        site = _with_new_run(site)
+
+
+def evicted(site: Site) -> Iterator[Figures]:
+    """SIGTERM leaves time for a commit, if that takes under 25 s. The restart is on other hosts."""
+    yield _ended(site, "SHARDLINE_SPILL_DIR", NOTICE_SECONDS + 5)
+
+
+def _ended(site: Site, disk: str, grace: float | None, free: float = 1.2) -> Figures:
+    """End a job at a random moment of its fifth step, and start it again on hosts with other names and addresses."""
+    with job(site, free, disk=disk, steps=1000) as running:
+        assert running.until(lambda: running.slowest("stall")[3:])
+        time.sleep(random.random() * site.step_seconds)
+        give_up = time.monotonic() + (grace or 0)
+        for pod in running.pods if grace else ():
+            pod.send(signal.SIGTERM, lambda processes: processes[:1])
+        running.until(lambda: time.monotonic() > give_up)
+    steps = [each["step"] for each in running.said("step")]
+    for old, new in zip(HOSTS[1::-1], HOSTS[2:], strict=True) if disk == "SHARDLINE_LOCAL_DIR" else ():
+        shutil.rmtree(site.folder / f"disk-{new}", ignore_errors=True)
+        (site.folder / f"disk-{old}").rename(site.folder / f"disk-{new}")
+    with job(site, free, HOSTS[2:], disk=disk, steps=0) as running:
+        assert running.until(lambda: running.slowest("resumed"))
+        return restart(steps, running.said("resumed")) | {"kills": running.kills}
 
 
 def little(site: Site) -> Iterator[Figures]:
@@ -108,5 +149,5 @@ def _with_new_run(site: Site) -> Site:
 
 
 ROWS: dict[str, Callable[[Site], Iterator[Figures]]] = {
-    each.__name__: each for each in (plain, memory, dcp, crash, little, kills)
+    each.__name__: each for each in (plain, memory, dcp, crash, notice, killed, evicted, little, kills)
 }

@@ -52,6 +52,9 @@ def table(found: list[Figures], faster: float) -> str:
         2,
         lambda: one("little", "restore_seconds") / one("plain", "plain_read_seconds"),
     )
+    text += line("SIGTERM with time for a commit: steps redone", 1, lambda: one("evicted", "redone_steps"))
+    text += line("... with time only for the disk", 1, lambda: one("notice", "redone_steps"))
+    text += line("All is killed: steps redone", "1, and two writes", lambda: one("killed", "redone_steps", free=1.2))
     text += line("Jobs with a process killed for memory", 0, lambda: kills(False), lambda: kills(True))
 
     inputs = {

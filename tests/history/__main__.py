@@ -19,7 +19,7 @@ import typer
 from history import check_snapshots, isolation
 from history.check import Violation, check, check_and_count_excuses, figures, idleness, unmet_cases
 from history.conductor import Conductor
-from history.faults import HARDSHIPS, KINDS, NEED_NAMESPACES, Faults
+from history.faults import HARDSHIPS, KINDS, LOCAL_DISKS, NEED_NAMESPACES, Faults
 from history.hosted import PLACES, STORAGE, HostedFaults, HostedRoles, Storage
 from history.length import Length
 from history.planted import BUGS, LOW_LIMITS, copy_with, plant
@@ -47,6 +47,7 @@ def run(
     seed: int = 1,
     kinds: Annotated[str, typer.Option(help="The kinds of fault, with commas.")] = ",".join(KINDS),
     hardships: Annotated[bool, typer.Option(help=f"Add these kinds: {', '.join(HARDSHIPS)}.")] = False,
+    local_disks: Annotated[bool, typer.Option(help=f"Give the hosts one each: {', '.join(LOCAL_DISKS)}.")] = False,
     bug: Plant = "",
     namespaces: Annotated[bool, typer.Option(help="Where possible. Partitions and full disks need them.")] = True,
     low_limits: Annotated[bool, typer.Option(help="Restore in rounds, and use the leader's threads.")] = False,
@@ -58,6 +59,7 @@ def run(
     _prepare_environment(bug, out, low_limits)
     os.environ["SHARDLINE_TOKEN"] = secrets.token_hex(16)
     kinds = ",".join([kinds, *HARDSHIPS]) if hardships else kinds
+    kinds = ",".join([kinds, *LOCAL_DISKS]) if local_disks else kinds
     isolated = namespaces and isolation.is_possible()
     if not isolated:
         print(f"No namespaces, so none of: {', '.join(sorted(NEED_NAMESPACES))}.")
@@ -110,6 +112,8 @@ def store(
         storage = Storage(place, disks / STORAGE, addresses["conductor"], stack)
         roles = HostedRoles(addresses, storage.address)
     commands = {name: [*(walls.enter(name) if walls else ()), *roles.argv(name, disks / name)] for name in everyone}
+    for name in HOSTS if LOCAL_DISKS.keys() & set(kinds.split(",")) else ():
+        commands[name][:0] = ["env", f"SHARDLINE_LOCAL_DIR={disks / name}", "SHARDLINE_DISK_WRITES=1000000"]
     conductor, supervisor = Conductor(roles, seed, folder / _RECORD), Supervisor(commands, folder / "logs")
     faults = (HostedFaults if place in PLACES else Faults)(roles, conductor, supervisor, walls, disks)
     if isinstance(faults, HostedFaults):

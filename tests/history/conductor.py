@@ -53,6 +53,8 @@ class Conductor:
         """Launches with snapshots that got as far as their ending. Each kind of ending is tried until one does."""
         self.deaths = self.restarts = 0
         """How many ranks that take snapshots have been about to die by their program, and have begun to resume."""
+        self.held = 0
+        """How often a rank has heard that."""
         self._joined: set[int] = set()
         self._ended: set[int] = set()
         """Launches of which a rank has gone, or will never come."""
@@ -80,6 +82,8 @@ class Conductor:
                     self._working.add((event.launch, event.rank))
                 case record.Decided(status="committed"):
                     self._commits[self._launches[event.launch].run].append(event.step)
+                case record.Decided(status="held"):
+                    self.held += 1
                 case record.Ending():
                     self._endings.add(event.launch)
                     self.deaths += self._launches[event.launch].program in ("crashes", "loses a host", "is reclaimed")

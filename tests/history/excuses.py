@@ -282,7 +282,7 @@ def _find_spells(history: Sequence[Entry]) -> list[_Spell]:
     spells, in_force = list[_Spell](), list[_Spell]()
     for event in history:
         match event:
-            case record.Fault() if event.kind != "signals":  # those excuse nothing
+            case record.Fault() if event.kind not in ("signals", "sick local disk"):  # those excuse nothing
                 spells.append(_Spell(event))
                 in_force.append(spells[-1])
                 continue

@@ -14,7 +14,7 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from history import hardships, record
+from history import hardships, local_disks, record
 from history.check import CATALOG_FAULTS
 from history.conductor import Conductor, happens
 from history.isolation import Isolation
@@ -35,7 +35,8 @@ KINDS = [
 ]
 HARDSHIPS = {"no descriptors": 15, "no memory": 15, "hung files": 10, "signals": 10}
 """These pass too. They come only on request, so that a seed's other faults stay as they were."""
-_WEIGHTS = _PASSING | HARDSHIPS
+LOCAL_DISKS = {local_disks.KILL: 12, local_disks.HARM: 8}
+_WEIGHTS = _PASSING | HARDSHIPS | LOCAL_DISKS
 NEED_NAMESPACES = {"partition", "one-way partition", "full disk"}
 _AT_ONCE = 3
 _RESTART_SECONDS = 10.0
@@ -144,6 +145,20 @@ class Faults:
                 everyone = [*self._servers, *HOSTS]
                 with self._fault(kind, "all", everyone, everyone), self._supervisor.down(everyone):
                     pass
+            case local_disks.KILL:
+                held, give_up = self._conductor.held, time.monotonic() + _RESTART_SECONDS
+                happens(lambda: self._conductor.held > held or time.monotonic() > give_up)
+                with self._fault("kill", "hosts", HOSTS, HOSTS), self._supervisor.down(HOSTS):
+                    for snapshot in local_disks.complete_snapshots(self._disks / each for each in HOSTS):
+                        self._conductor.note(snapshot)
+            case local_disks.HARM:
+                name = draw.choice(HOSTS)
+                with self._fault(kind, f"disk-of-{name}", [f"disk-of-{name}"], [name]):
+                    if self._isolation and draw.random() < 0.4:
+                        with self._isolation.full(name):
+                            time.sleep(seconds)
+                    else:
+                        local_disks.harm(self._disks / name, draw)
             case "partition" | "one-way partition":
                 self._partition(kind, draw, seconds)
             case "full disk":

@@ -11,7 +11,7 @@ from pathlib import Path
 from s3_proxy import LOSE_ANSWER, SLOW_DOWN, S3Proxy
 from s3_server import S3Server
 
-from history.faults import Faults
+from history.faults import LOCAL_DISKS, Faults
 from history.roles import Roles, send
 
 PLACES = ("folder", "bucket")
@@ -54,7 +54,7 @@ class HostedFaults(Faults):
     storage: Storage
 
     def weights(self) -> dict[str, int]:
-        return _OF_HOSTS | _OF_STORAGE[self.storage.place]
+        return _OF_HOSTS | LOCAL_DISKS | _OF_STORAGE[self.storage.place]
 
     def kinds(self, wanted: list[str]) -> list[str]:
         """Those of a bucket come whenever kills do."""

@@ -320,6 +320,13 @@ class Recalled(Passed):
     run: str = ""
 
 
+class OnDisks(Event):
+    """All hosts' processes are dead, and every part of this snapshot has its description on their local disks."""
+
+    launch: int
+    step: int
+
+
 class Fault(Event):
     kind: str
     target: str
@@ -369,7 +376,7 @@ class Poll(Event):
 _Saves = Saving | Refused | Returned | Staged | Rotted | Decided | Waited | LastCommit
 _Snapshots = Committed | Ending | Finished | Flushing | Flushed | AgentStopped | HostLost | Gone | Looking | Looked
 _Calls = Joined | _Saves | _Snapshots | Restoring | Described | Restored | Raised | Closed | Left
-_Causes = Fault | Lifted | Recovered | Leading | Serverless | Starved
+_Causes = Fault | Lifted | Recovered | Leading | Serverless | Starved | OnDisks
 Entry = Launch | _Calls | Rewinding | Rewound | Passed | Recalled | _Causes | Stuck
 
 

@@ -102,11 +102,7 @@ class _Folder(HostFolder):
 
     def _lock(self, path: Path, flags: int, kind: int) -> SharedMemory | None:
         lock = super()._lock(path, flags, kind)
-        if lock and (
-            flags & os.O_DIRECTORY
-            or (flags & os.O_CREAT and path.name.startswith("mirror"))
-            or path.name.startswith("launch-")
-        ):
+        if lock and (flags & os.O_DIRECTORY or (flags & os.O_CREAT and path.name.startswith("mirror"))):
             self._locks[lock.fd] = _path_of(lock.fd)
         return lock
 
@@ -120,7 +116,18 @@ class _Folder(HostFolder):
 class _LocalFolder(_Folder):
     def __init__(self, path: Path, agent: Process, folders: HostFolders) -> None:
         super().__init__(path, agent, folders.full_disks)
-        self._agent, self._folders = agent, folders
+        self._agent, self._folders, self._open = agent, folders, weakref.WeakSet[SharedMemory]()
+        agent.on_death.append(self._close_all)
+
+    def _lock(self, path: Path, flags: int, kind: int) -> SharedMemory | None:
+        if lock := HostFolder._lock(self, path, flags, kind):
+            self._open.add(lock)
+        return lock
+
+    def _close_all(self) -> None:
+        """The workers have descriptors of their own."""
+        for lock in list(self._open):
+            os.close(lock.detach())
 
     def free_bytes(self) -> int:
         return 0 if self._folders.ailments.get(self.path.name) == "full" else super().free_bytes()

@@ -69,13 +69,13 @@ def agents(request: pytest.FixtureRequest, cluster: Cluster) -> Iterator[str]:
 
 
 @contextlib.contextmanager
-def training(cluster: Cluster, agents: str, folder: Path) -> Iterator[SlurmJob]:
+def training(cluster: Cluster, agents: str, folder: Path, more_settings: str = "") -> Iterator[SlurmJob]:
     """Yield once some snapshots have been held."""
     settings, output = folder / "job.env", folder / "job.out"
     settings.write_text(
         f"SHARDLINE_STORE={cluster.store}\nPATH={Path(sys.executable).parent}:$PATH\n"
         f"SHARDLINE_REQUIRE_SERVICE={int(agents == 'service')}\n"
-        "RANKS_PER_NODE=1\nGLOO_SOCKET_IFNAME=lo\nOMP_NUM_THREADS=1\n"
+        "RANKS_PER_NODE=1\nGLOO_SOCKET_IFNAME=lo\nOMP_NUM_THREADS=1\n" + more_settings
     )
     options = "--parsable", "--nodes=2", "--time=10", f"--output={output}", f"--export=ALL,JOB_ENV={settings}"
     job = SlurmJob(cluster, slurm("sbatch", *options, "deploy/slurm.sbatch", "--steps", "1000000"), output)
@@ -131,3 +131,24 @@ def test_agents_that_get_sigterm_commit_the_newest_held_snapshot_first(
             assert held >= 5 and cluster.steps(RUN) == []
         eventually(lambda: all(agent_pid(cluster.store, node) != agent for node, agent in stopped.items()))
         assert max(cluster.steps(RUN), default=0) >= held
+
+
+def test_a_job_that_is_killed_with_its_agents_resumes_from_the_local_disks(cluster: Cluster, tmp_path: Path) -> None:
+    """The two nodes share one disk here."""
+    nodes, local = before_nodes(cluster), tmp_path / "local"
+    with training(cluster, "workers", tmp_path, f"SHARDLINE_MEMORY_DIR=off\nSHARDLINE_LOCAL_DIR={local}\n") as job:
+        with holding(nodes, PUT):
+            written = job.held_step()
+            eventually(lambda: job.held_step() > written + 20)
+            slurm("scontrol", "requeuehold", job.id)
+            for path in Path("/proc").glob("[0-9]*/environ"):
+                with contextlib.suppress(OSError):
+                    if f"SHARDLINE_LOCAL_DIR={local}".encode() in path.read_bytes().split(b"\0"):
+                        os.kill(int(path.parent.name), signal.SIGKILL)
+            eventually(lambda: job.state() == "PENDING", 2 * PATIENCE)
+            assert cluster.steps(RUN) == []
+        before = len(job.printed_steps())
+        slurm("scontrol", "release", job.id)
+        slurm("scontrol", "update", "job", job.id, "StartTime=now")
+        eventually(lambda: job.printed_steps()[before:], 3 * PATIENCE)
+        assert job.printed_steps()[before] > written

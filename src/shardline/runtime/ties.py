@@ -35,12 +35,13 @@ def plug_into_torchrun() -> Callable[[object], NoReturn]:
     """
     is_torchrun = {"torchrun", "torch.distributed.run"} & set(map(os.path.basename, sys.orig_argv[1:]))
     if is_torchrun and _OF_A_WORKER not in os.environ:
-        listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
-        listener.bind("\0" + (name := f"shardline-launcher-{os.urandom(8).hex()}"))
-        listener.listen(4096)
-        os.environ[_VARIABLE] = name
-        os.register_at_fork(after_in_child=listener.close)
-        atexit.register(_await_agents, _accept_all(listener))
+        with contextlib.suppress(OSError):  # The workers then wait themselves.
+            listener = socket.socket(socket.AF_UNIX, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+            listener.bind("\0" + (name := f"shardline-launcher-{os.urandom(8).hex()}"))
+            listener.listen(4096)
+            os.environ[_VARIABLE] = name
+            os.register_at_fork(after_in_child=listener.close)
+            atexit.register(_await_agents, _accept_all(listener))
     return _refuse_rendezvous
 
 
@@ -50,7 +51,7 @@ def to_launcher() -> socket.socket | None:
         with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX) as tie:
             tie.setblocking(False)
             tie.connect("\0" + name)
-            return tie.dup()
+            return tie.dup() if _is_of_our_user(tie) else None
     return None
 
 
@@ -95,9 +96,13 @@ def _await_agents(ties: Iterable[socket.socket]) -> None:
 def _accept_all(listener: socket.socket) -> Iterator[socket.socket]:
     with contextlib.suppress(OSError):
         while True:
-            tie = listener.accept()[0]
-            tie.setblocking(False)
-            yield tie
+            if _is_of_our_user(tie := listener.accept()[0]):
+                tie.setblocking(False)
+                yield tie
+
+
+def _is_of_our_user(tie: socket.socket) -> bool:
+    return memoryview(tie.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, 12)).cast("I")[1] == os.geteuid()
 
 
 def _has_hung_up(tie: socket.socket) -> bool:
