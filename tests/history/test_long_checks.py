@@ -27,7 +27,7 @@ def test_first_moves_every_seed(tmp_path: Path) -> None:
     commands = [check.argv for lane in lanes(tmp_path, 1, 1, first=700) for group in lane for check in group]
     assert "FIRST=700" in commands[0] and "--first=700" in commands[1]
     assert any({"--hypothesis-profile=random", "--hypothesis-seed=700"} <= set(argv) for argv in commands)
-    assert [argv[argv.index("--seed") + 1] for argv in commands if "--seed" in argv] == ["701", "703", "701", "701"]
+    assert [argv[argv.index("--seed") + 1] for argv in commands if "--seed" in argv] == ["701", "703", *["701"] * 3]
 
 
 def test_first_moves_every_seed_of_the_short_form(tmp_path: Path) -> None:

@@ -57,10 +57,11 @@ def lanes(out: Path, faults: int, saves: int, first: int = 0) -> list[Lane]:
     return [
         [[_simulator(first)], [Check("planted-bugs", [*_IDLY, sys.executable, *_RARE_BUGS, f"--first={first}"])]],
         [
-            [history("history-seed-1", first + 1, ["sqlite", "etcd"] * 3, "--local-disks")],
+            [history("history-seed-1", first + 1, ["sqlite", "etcd"] * 3)],
             [history("history-seed-3", first + 3, ["sqlite", "etcd"] * 3, "--outages", "3")],
             [history("history-domains", first + 1, ["domains-sqlite", "domains-etcd"] * 3, "--low-limits")],
             [history("history-serverless", first + 1, ["folder", "bucket"] * 3)],
+            [history("history-local-disks", first + 1, ["sqlite", "folder", "bucket"] * 2, "--local-disks")],
             [
                 *_trainers_and_properties(first, 96),
                 soak("soak-sqlite"),
@@ -82,7 +83,7 @@ def short_lanes(out: Path, first: int) -> list[Lane]:
             ],
             [
                 _history(out, 50, "history-folder", first + 3, ["folder"]),
-                _history(out, 50, "history-bucket", first + 4, ["bucket"], "--local-disks"),
+                _history(out, 50, "history-bucket", first + 4, ["bucket"]),
             ],
             _trainers_and_properties(first, 6),
         ],

@@ -150,6 +150,17 @@ def test_new_pods_wait_for_nobody_though_no_snapshot_has_reached_their_disks():
     tell(script, has_local_disks=True)
 
 
+def test_a_snapshot_that_stays_for_the_disk_s_sake_takes_no_arena_from_a_save():
+    async def script(cluster, history):
+        job = start(cluster, history, [SAVE, SNAPSHOT, SNAPSHOT, Action("snapshot", 1, waits=False), SAVE, FOR_GOOD])
+        await outcomes(job, 2)
+        await asyncio.sleep(0.5)
+        begin_ailment(cluster, "host0", "full")
+        assert "skipped" not in await outcomes(job, 5)
+
+    play(script, shape())
+
+
 def test_another_pod_on_the_disk_does_not_take_living_workers_for_dead():
     async def script(cluster, history):
         cluster.host_folders.disks["host1"] = "host0"

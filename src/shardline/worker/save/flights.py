@@ -186,10 +186,10 @@ class Flights:
         return [each for each in self._flights if each.state is not StateOnWorker.VACATED]
 
     def _yielded(self) -> list[Flight]:
-        """None while a newer snapshot may yet fail, since the rank could then be left without any."""
-        if any(each.attempt.is_snapshot for each in self.undecided()):
-            return []
-        return [each for each in self._flights if each.is_yielded and each.state is StateOnWorker.KEPT]
+        """The newest is not among them while a later snapshot may yet fail. The rank could be left without any."""
+        kept = [each for each in self._flights if each.state is StateOnWorker.KEPT]
+        is_pending = any(each.attempt.is_snapshot for each in self.undecided())
+        return [each for each in (kept[:-1] if is_pending else kept) if each.is_yielded]
 
     def _shed(self, most: int) -> None:
         """Take arenas from the oldest yielded snapshots until at most so many are in use, and free what must go."""
