@@ -4,6 +4,8 @@
 #     kubectl create secret generic shardline-job --from-env-file job.env
 #
 # job.env has SHARDLINE_STORE, the bucket's variables or SHARDLINE_TOKEN, and a random SHARDLINE_AGENT_TOKEN.
+# To outlive a kill with no notice too, mount a folder of the node's own disk that belongs to the user in the agent's
+# container, and name it in SHARDLINE_LOCAL_DIR. Only a node's administrator can provide that. Give it no fsGroup.
 # Without a sidecar, put `shardline run --` before torchrun, and leave SHARDLINE_REQUIRE_SERVICE out.
 apiVersion: v1
 kind: Service
@@ -32,9 +34,6 @@ spec:
       securityContext: {runAsNonRoot: true, runAsUser: 1000, seccompProfile: {type: RuntimeDefault}}
       volumes:
         - {name: memory, emptyDir: {medium: Memory}} # snapshots outlive a restart of the agent here
-        # Here they outlive the pod and a reboot, for a pod that comes to the same node. The folder must belong to the
-        # user. Where hostPath is forbidden, use a local PersistentVolume with no fsGroup, or leave this out.
-        - {name: local, hostPath: {path: /mnt/nvme/shardline, type: Directory}}
       initContainers:
         - name: agent
           restartPolicy: Always # this makes it a sidecar
@@ -42,10 +41,7 @@ spec:
           command: [shardline, agent, --stay]
           envFrom:
             - secretRef: {name: shardline-job}
-          env:
-            - {name: SHARDLINE_LOCAL_DIR, value: /local}
           volumeMounts: # give both containers the store's volume too, if that is a folder
-            - {name: local, mountPath: /local}
             - {name: memory, mountPath: /dev/shm}
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           resources:

@@ -17,16 +17,34 @@ Step 32 was held and the commit needed 4 s, but the next pod waited a minute and
 The agent removes the worker as if it had died, so the leader needs no new request: a rank has left, and the newest snapshot is rescued. That also serves hosts that get no signal.
 An overlapped copy that is under way at the signal is not counted, as in a crash.
 
-The agent then drains as it does for its own SIGTERM. Both ways go through `HostLaunch.set_draining` and wait on `may_yet_commit`. A write to the local disk would begin in the first, and so serve workers, sidecars and `shardline run` alike.
+The agent then drains as it does for its own SIGTERM. Both ways go through `HostLaunch.set_draining` and wait on `is_safe`. The write to the local disk begins in the first, and so serves workers, sidecars and `shardline run` alike.
 
 ## An elastic restart
 
 torchrun sends the same signal when it is evicted and when it restarts its workers, and nothing that a worker can see tells the two apart. To hold always would put the commit before the workers' start, and not beside it.
 
-So the leader notes what came first: a rank that left with notice, or one that died or whose host fell silent. After a failure, a worker whose launcher has `--max-restarts` goes at once. With no restarts it is held, since its pod is about to end.
-The first event decides for good. Otherwise a rank that crashed on another host would release those that are being evicted.
+The first version guessed. The leader noted whether a rank had died before any had notice, and then let the workers of a launcher with `--max-restarts` go at once.
+That lost the snapshot if an eviction followed a crash, and a restart for a host that joins took 17.8 s where the release took 14.8. A program's own handler that exited with an error lost it too.
 
-**This is a guess, and it has two costs.** A job with restarts that is evicted just after a crash is not held. And a restart for a host that joins follows no failure, so it waits for the commit. That costs at most the workers' start, since a default restore waits for the commit too. `shardline run` has neither cost.
+**Only the launcher knows, since only an eviction ends it.** So torchrun now waits as it exits, and its workers wait for nothing (`runtime/ties.py`).
+
+| How to keep torchrun | Verdict |
+|---|---|
+| Always hold the workers | It puts the commit before every restart, and no worker lives between a crash and the next start. |
+| Read the rendezvous from a worker | Not built. It is private, pickled, and shows a joining host but no eviction. |
+| Trace or stop it from the agent | Not built. Containers forbid the first, and their first process ignores the second. |
+| Have it stop the agents, as `shardline run` does | Not built. By default that would end warm restores, and disturb other jobs. |
+| **An entry point in `torchrun.handlers`, with an exit function** | Chosen. Torch loads those for rendezvous backends, which this is not. Importing it took 5 ms on a busy machine. |
+
+Each worker connects a socket to its launcher, and gives its own end to the agent. Without the entry point, as with another launcher, the worker is held as before, now also after a crash. A program with its own handler has such a socket itself.
+Still lost without torchrun or `shardline run`: a crash of a program with no handler, and a handler that calls `os._exit` or raises the signal again.
+
+| torchrun restarts, with the bucket, in s: one run each, on four busy cores | 09a6c82a | Now |
+|---|---|---|
+| For a pod that joins | 15.36 | 11.23 |
+| After a crash, two pods | 11.32 | 8.24 |
+
+The load differed between those runs, so they show no gain, and only that the 3 s are gone.
 
 ## `shardline run`
 
@@ -65,7 +83,7 @@ The first version let any launch do so, and hosts of an ended job that could not
 With two hails the second and third rows took 9.3 s in the bucket, and a restart after a finished job 8.5 s. The folder's figures leave no margin: 1.5 s is the hail, and most of the rest is the agent's start.
 Two more runs of 09a6c82a, beside a suite of tests on the same cores, lost nothing: torchrun took 6 to 7 s to exit there, which outlasted the commit.
 
-| torchrun restarts, with the bucket, in s | 09a6c82a | Now |
+| torchrun restarts, with the bucket, in s | 09a6c82a | With the guess |
 |---|---|---|
 | After a crash, one pod | 10.45, 10.70, 10.29 | 9.78, 9.79, 11.10 |
 | After a crash, two pods | 9.03 | 8.50 |
@@ -79,7 +97,7 @@ The first row includes 5 s in which torchrun waits for a DNS server, which the b
 | ... with `enable_jit_checkpoint`, before and after its adapter asked for the commit | 15, then 1 |
 | Lightning, likewise | 8, then 0 |
 
-Where such a handler hangs, the scheduler kills the agents while the job may still take snapshots. So the restart has its step, but first waits a minute for those hosts.
+Where such a handler hangs, the scheduler kills the agents while the job may still take snapshots. The restart had its step, but first waited a minute for those hosts. Now the commit of an ending job also records that no snapshot is left, and a further one takes that back first.
 
 ## An agent that was there before
 
