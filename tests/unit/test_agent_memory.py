@@ -13,10 +13,10 @@ import numpy as np
 import pytest
 
 from shardline.agent.context import AgentContext, HostContext
+from shardline.agent.conversation import Conversation
 from shardline.agent.save import freeing, memory
 from shardline.agent.save.saves import HostSaves
 from shardline.agent.save.state import Staging, StateOnHost
-from shardline.agent.server import Conversation
 from shardline.format.records import Attempt
 from shardline.limits import MIB
 from shardline.plan.footing import Footing

@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from shardline.agent.server import Conversation
+from shardline.agent.conversation import Conversation
 from shardline.agent.worker_channel import Messages
 from shardline.coordinator.records import rules
 from shardline.errors import UnavailableError

@@ -6,8 +6,8 @@ from typing import Any
 
 import pytest
 
+from shardline.agent.conversation import Conversation
 from shardline.agent.save.upload import Uploader
-from shardline.agent.server import Conversation
 from shardline.errors import UnavailableError
 from shardline.protocol import agent_api as api
 from simulation.cases.test_late_commits import delay_uploads
