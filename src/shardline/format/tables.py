@@ -120,6 +120,11 @@ def unpack_with_tensors(kind: type[T], data: bytes) -> tuple[list[Tensor], T]:
     return tensors, unpack_table(kind, table)
 
 
+def tensors_in(data: bytes) -> list[Tensor]:
+    """Like `unpack_with_tensors`, without the table."""
+    return parse(_TENSORS_AND_TABLE, inflate(data, TABLE_BYTES_MAX))[0]
+
+
 def pack_layout(layout: Layout) -> bytes:
     return pack_with_tensors(layout.tensors, layout.boxes)
 

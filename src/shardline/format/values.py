@@ -19,6 +19,7 @@ from shardline.format.parsing import require
 T = TypeVar("T")
 
 _LENGTH = struct.Struct("<Q")
+_DECODE = msgspec.msgpack.decode
 _COLLECTIONS = {kind.__name__: kind for kind in (list, tuple, set, frozenset)}
 _FACTORIES: dict[str | None, Any] = {None: None} | {
     kind.__name__: kind for kind in (bool, int, float, str, list, tuple, set, dict, Counter, OrderedDict, deque)
@@ -90,17 +91,19 @@ def frozen(value: object) -> Unreadable:
     return Unreadable(_to_tree(value))
 
 
-def unpack_value(data: bytes | memoryview, build: Callable[[Any], Any] | None = None) -> Any:
+def unpack_value(
+    data: bytes | memoryview, build: Callable[[Any], Any] | None = None, decode: Callable[..., Any] = _DECODE
+) -> Any:
     try:
-        return (build or from_tree)(tree_in(data))
+        return (build or from_tree)(tree_in(data, decode))
     except Exception as error:  # NumPy has many ways to dislike a dtype
         raise InvalidInputError(f"A saved value cannot be read: {error}") from error
 
 
-def tree_in(data: bytes | memoryview) -> Any:
+def tree_in(data: bytes | memoryview, decode: Callable[..., Any] = _DECODE) -> Any:
     """Return a packed value in the form that `_to_tree` gave it."""
     (length,) = _LENGTH.unpack_from(data)
-    return msgspec.msgpack.decode(data[_LENGTH.size : _LENGTH.size + length])
+    return decode(data[_LENGTH.size : _LENGTH.size + length])
 
 
 def _to_tree(value: Any) -> object:

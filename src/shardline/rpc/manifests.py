@@ -70,7 +70,11 @@ async def get_segments(leader: LeaderClient, save: SaveId, sections: list[tuple[
     return {first: listed[first] for first in firsts[rows_with(firsts, sections)].tolist()}
 
 
+async def get_tensor_pages(leader: LeaderClient, save: SaveId) -> tuple[list[str], list[bytes]]:
+    """Return the first name on each too."""
+    first_names = (await get_manifest_header(leader, save)).first_names
+    return first_names, list((await get_pages(leader, save, list(range(len(first_names))))).values())
+
+
 async def list_tensors(leader: LeaderClient, save: SaveId) -> list[Tensor]:
-    header = await get_manifest_header(leader, save)
-    pages = await get_pages(leader, save, list(range(len(header.first_names))))
-    return read_tensor_pages(pages).tensors
+    return read_tensor_pages(dict(enumerate((await get_tensor_pages(leader, save))[1]))).tensors

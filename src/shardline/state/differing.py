@@ -84,12 +84,12 @@ class DifferingValues:
             return False
         forms = [{f"{key}" for key in form.keys} for form in self._of_all_ranks.branches(f"{name}.")]
         if forms and name in self._saved.listing:  # It was a leaf on other ranks.
-            return not any(each.is_array for each in self._entries_in(name))
+            return not self._has_an_array(name)
         if not (forms and name in self.branches and (keys := set.union(*forms) - set.intersection(*forms))):
             return False
-        entries = [(key, each) for key in keys for each in self._entries_in(f"{name}.{key}")]
-        if any(each.is_array for _, each in entries):  # They are layers, which each rank asks for.
+        if any(self._has_an_array(f"{name}.{key}") for key in keys):  # They are layers, which each rank asks for.
             return False
+        entries = [(key, each) for key in keys for each in self._entries_in(f"{name}.{key}")]
         return not self._names_its_keys(name, keys, entries)
 
     def _names_its_keys(self, name: str, keys: set[str], entries: list[tuple[str, Tensor]]) -> bool:
@@ -97,6 +97,10 @@ class DifferingValues:
         given = {key for key, each in entries if each.name in self._asked}
         held = keys & {f"{key}" for key, _ in items_of(self.branches[name] or ())}
         return not gains_keys(self.branches[name]) and bool(held) and given == held & {key for key, _ in entries}
+
+    def _has_an_array(self, name: str) -> bool:
+        listing = self._saved.listing
+        return bool((entry := listing.get(name)) and entry.is_array) or listing.has_array_under(f"{name}.")
 
     def _entries_in(self, name: str) -> list[Tensor]:
         return list(filter(None, (self._saved.listing.get(name), *self._saved.listing.under(f"{name}."))))
@@ -109,7 +113,7 @@ class DifferingValues:
         """
         if not self._saved.is_own:
             return False
-        asked, saved = self._share_in(self._asked), self._share_in(self._saved.leaves)
+        asked, saved = self._share_in(self._asked), self._share_in(self._saved.own_leaves)
         if not all(map(self._is_own_leaf, asked - saved)):
             return False
         if saved <= asked:

@@ -4,8 +4,9 @@ import copy
 import logging
 from abc import ABC, abstractmethod
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Container, MutableMapping
+from collections.abc import Callable, Container, Iterator, MutableMapping
 from enum import Enum, auto
+from itertools import chain, compress, islice
 from typing import Any
 
 from shardline.errors import InvalidInputError, NotFoundError
@@ -14,6 +15,9 @@ from shardline.state.saved import Saved
 from shardline.state.tree import ITSELF, Branch
 
 log = logging.getLogger("shardline")
+
+_COUNTED_MAX = 1000
+"""A rank of a large model passes over nearly all names, and would need seconds to count them."""
 
 Later = Callable[[], Any]
 """Returns a restored entry. It is called once, when the leaves have been read."""
@@ -68,7 +72,7 @@ class Rebuilder(ABC):
         prefix, saved = f"{name}.", self.saved
         forms = saved.branches(prefix)
         if self.is_branch(name, held):
-            is_leaf = saved.has_leaf(name) and (name in saved.leaves or not saved.listing.names_under(prefix))
+            is_leaf = saved.has_leaf(name) and (name in saved.leaves or not saved.listing.has_under(prefix))
             if forms or not (is_leaf and self.takes_leaf(name, held, mode)):
                 return self.branch(prefix, held, forms, mode)
         elif forms and not saved.has_leaf(name) and (mode is not Mode.CHOSEN or held is None):
@@ -117,18 +121,22 @@ class Rebuilder(ABC):
         return first if type(first) is type(made) else made
 
     def passed_over(self, is_unasked: Callable[[str], bool]) -> list[str]:
-        """Return the saved names for which the state should have had a place. Raise if it cannot do without one."""
-        outermost = (each for each in self.watched if not each or self.watched.isdisjoint(prefixes_above(each[:-1])))
-        names = (name for prefix in outermost for name in self.saved.listing.names_under(prefix))
-        unasked = filter(is_unasked, names)
-        lost = sorted(name for name in unasked if not self.saved.is_entry_of_others(name, self.needs_all))
-        for name in lost:
-            if self.needs_all.get(prefix := next(filter(self.needs_all.__contains__, prefixes_above(name)), "")):
+        """Return the first saved names for which the state should have had a place. Raise if it needs one."""
+
+        def lost_under(prefixes: set[str]) -> Iterator[str]:
+            outermost = (each for each in prefixes if not each or prefixes.isdisjoint(prefixes_above(each[:-1])))
+            names = chain.from_iterable(map(self.saved.names_that_may_be_own, sorted(outermost)))
+            return (
+                name for name in filter(is_unasked, names) if not self.saved.is_entry_of_others(name, self.needs_all)
+            )
+
+        for name in lost_under({prefix for prefix, needs_all in self.needs_all.items() if needs_all}):
+            if self.needs_all[prefix := next(filter(self.needs_all.__contains__, prefixes_above(name)))]:
                 raise InvalidInputError(
                     f"The state has no place for {name!r}, and the checkpoint does not say how to make one on this "
                     f"rank. Give {prefix[:-1]!r} the entries that this rank should get."
                 )
-        return lost
+        return list(islice(lost_under(self.watched), _COUNTED_MAX + 1))
 
     def _lacks_object(self, name: str) -> bool:
         """Only an object's state is saved, and not the object."""
@@ -140,11 +148,16 @@ class Rebuilder(ABC):
         If ranks saved different forms, a key that only some had goes only to the ranks that have a place for it.
         """
         own = {f"{key}": (key, item) for key, item in items_of(() if held is None else held)}
-        keys = {f"{key}": key for form in forms for key in form.keys}
+        if mode is Mode.CHOSEN and own and not forms[0].is_sequence and type(held) is not OrderedDict:
+            return dict(items_of(held))
+        all_keys = list(chain.from_iterable(form.keys for form in forms))
+        texts = list(map(format, all_keys))
         if mode is Mode.CHOSEN and own and not forms[0].is_sequence:
-            is_ordered = type(held) is OrderedDict and own.keys() == keys.keys()
-            return dict(map(own.__getitem__, keys) if is_ordered else items_of(held))
-        counts, items = Counter(f"{key}" for form in forms for key in form.keys), {}
+            return dict(map(own.__getitem__, texts) if own.keys() == set(texts) else items_of(held))
+        if forms[1:] and not forms[0].is_sequence:  # What all ranks have saved, the first has.
+            may_count = list(map({*own, *map(format, forms[0].keys)}.__contains__, texts))
+            all_keys, texts = list(compress(all_keys, may_count)), list(compress(texts, may_count))
+        keys, counts, items = dict(zip(texts, all_keys, strict=True)), Counter(texts), {}
         for text, key in keys.items():
             if text in own:
                 items[key if self.saved.is_exact else own[text][0]] = own[text][1]
@@ -163,10 +176,10 @@ def warn_of_passed_over(names: list[str]) -> None:
     """This is no error, since a restore may ask for any subset, as a stage of a pipeline does."""
     if names:
         log.warning(
-            "%r and %d more were saved, but their object, list or dict has no place for them on this rank. "
+            "%r and %s more were saved, but their object, list or dict has no place for them on this rank. "
             "Unless another rank holds them, they have not been restored.",
             names[0],
-            len(names) - 1,
+            len(names) - 1 if len(names) <= _COUNTED_MAX else f"at least {_COUNTED_MAX:,}",
         )
 
 

@@ -8,7 +8,11 @@ import hashlib
 import zlib
 from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import cache
+from itertools import islice
 from typing import Any, NamedTuple
+
+import msgspec
 
 from shardline.errors import InvalidInputError
 from shardline.format.values import Unreadable, from_tree, pack_value, unpack_value
@@ -145,12 +149,56 @@ class Tree:
 
     @classmethod
     def unpack(cls, data: bytes) -> "Tree":
+        return cls.unpack_all([data])[0]
+
+    @classmethod
+    def unpack_all(cls, trees: Iterable[bytes]) -> list["Tree"]:
+        """A large job has a tree for each rank. They have a million names, and few different forms of branches."""
+        read_branch, read_note = cache(_branch_in), cache(_note_in)
+
+        def build(fields: _Fields) -> Tree:
+            notes: dict[str, Note] = {}
+            for note, names in map(_NOTE.decode, fields.notes[1:]):
+                notes |= dict.fromkeys(islice(names, 1, None), read_note(bytes(note)))
+            pairs = map(_BRANCH.decode, fields.branches[1:])
+            branches = {prefix: read_branch(bytes(form)) or Branch(*_value_in(form)) for prefix, form in pairs}
+            same, own = fields.same[1:] and from_tree(fields.same), fields.own[1:] and from_tree(fields.own)
+            return cls(branches, notes, dict(same), dict(own), fields.is_exact)
+
         try:
-            branches, names_by_note, same, own, is_exact = unpack_value(zlib.decompress(data))
-            notes = {name: note for note, names in names_by_note.items() for name in names}
-            return cls({prefix: Branch(*each) for prefix, each in branches.items()}, notes, same, own, is_exact)
-        except (zlib.error, AttributeError, TypeError) as error:
+            return [unpack_value(zlib.decompress(each), build, _FIELDS.decode) for each in trees]
+        except (zlib.error, TypeError) as error:
             raise InvalidInputError(f"The checkpoint's tree cannot be read: {error}") from error
+
+
+class _Fields(NamedTuple):
+    """A tree as `pack_value` has written it. Each list begins with the name of its type."""
+
+    kind: str
+    branches: list[msgspec.Raw]
+    notes: list[msgspec.Raw]
+    same: list[Any]
+    own: list[Any]
+    is_exact: bool
+
+
+_FIELDS = msgspec.msgpack.Decoder(_Fields)
+_BRANCH = msgspec.msgpack.Decoder(tuple[str, msgspec.Raw])
+_NOTE = msgspec.msgpack.Decoder(tuple[msgspec.Raw, list[str]])
+
+
+def _value_in(data: bytes | msgspec.Raw) -> Any:
+    return from_tree(msgspec.msgpack.decode(data))
+
+
+def _note_in(data: bytes) -> Note:
+    return tuple(_value_in(data))
+
+
+def _branch_in(data: bytes) -> Branch | None:
+    """Return None unless it is a plain dict with plain keys. Those have no attributes, so they can share a form."""
+    _, empty, (_, *keys) = msgspec.msgpack.decode(data)
+    return Branch({}, tuple(keys)) if empty == ["dict"] and list not in map(type, keys) else None
 
 
 def is_tree(name: str) -> bool:

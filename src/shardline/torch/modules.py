@@ -69,16 +69,16 @@ def parameter_names(objects: Mapping[str, Any]) -> dict[str, int]:
     }
 
 
-def renames(wanted: Iterable[str], saved: Iterable[str]) -> dict[str, str]:
+def renames(wanted: Iterable[str], contents: Contents) -> dict[str, str]:
     """Return the `rename` for those wanted names that a checkpoint has only with other wrappers in them.
 
     That is so for a bare `state_dict()`, and for what DCP or an earlier release has saved.
     """
-    if (wanted := set(wanted)) <= (saved := set(saved)):
+    wanted = set(wanted)
+    if not (absent := _by_bare_name(x for x in wanted if not (x in contents or contents.has_under(f"{x}.")))):
         return {}
-    present = {each for name in saved for each in beginnings(name)}
-    absent = _by_bare_name(wanted - present)
-    spare = _by_bare_name(present - {each for name in wanted for each in beginnings(name)}) if absent else {}
+    present = {each for name in contents.each_name_under("") for each in beginnings(name)}
+    spare = _by_bare_name(present - {each for name in wanted for each in beginnings(name)})
     return {spare[bare][0]: names[0] for bare, names in absent.items() if len(names) == len(spare.get(bare, ())) == 1}
 
 

@@ -21,6 +21,7 @@ from torch.futures import Future
 from shardline import Admin, Checkpointer, InvalidInputError, NotFoundError, Shard, ShardlineError, UnavailableError
 from shardline.adapter import (
     PER_RANK,
+    Contents,
     StoreAddress,
     Tensor,
     Tree,
@@ -119,7 +120,7 @@ class StorageReader(dcp.StorageReader):
         ]
         to_load = entries_to_load()
         of_modules = (name for name, value in to_load if isinstance(value, torch.Tensor) or is_extra_state(name))
-        self._rename = renames(of_modules, (each.name for each in tensors))
+        self._rename = renames(of_modules, Contents.of({each.name: each for each in tensors}))
         tensors = [Tensor(renamed(self._rename, each.name), each.dtype, each.shape) for each in tensors]
         self._saved = {each.name: each for each in tensors}
         described = _Entries((name, _describe(tensor)) for name, tensor in self._saved.items())

@@ -83,8 +83,11 @@ class Fitting:
     @property
     def needs_contents(self) -> bool:
         """Without options the agent compares the names, so a large job's workers need not all list the checkpoint."""
-        is_lenient = self._missing == "skip" or self._may_cast or self._resize
-        return bool(is_lenient or self._rename or self._unexpected != "ignore")
+        return bool(self._missing == "skip" or self._may_cast or self._resize or self.needs_all_names)
+
+    @property
+    def needs_all_names(self) -> bool:
+        return bool(self._rename or self._unexpected != "ignore")
 
     def new_name(self, saved: str) -> str:
         if not callable(rename := self._rename or {}):

@@ -3,11 +3,10 @@
 import contextlib
 import copy
 import logging
-from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import cached_property, partial
-from operator import attrgetter
+from itertools import chain
 from typing import Any, NamedTuple, Unpack
 
 import numpy as np
@@ -15,16 +14,16 @@ import numpy as np
 from shardline.errors import NotFoundError, RefusedError, UnavailableError
 from shardline.format.figures import Figures, FiguresByName
 from shardline.format.records import Pin
-from shardline.format.tables import pack_layout
+from shardline.format.tables import pack_layout, tensors_in
 from shardline.plan.boxes import PER_RANK, VALUE, Tensor
 from shardline.protocol import agent_api as api
 from shardline.rpc.host_channel import SharedMemory
 from shardline.state.differing import DifferingValues, Reader
-from shardline.state.names import Listing, is_outline
+from shardline.state.names import Listing, Page, is_outline
 from shardline.state.older import trees_of_outlines
 from shardline.state.own_copies import OwnCopies
 from shardline.state.saved import Saved
-from shardline.state.tree import HIDDEN_PREFIX, TREES, RankEntry, Tree, is_hidden, is_tree
+from shardline.state.tree import HIDDEN_PREFIX, TREES, RankEntry, Tree, is_hidden
 from shardline.worker.collecting import without_collections
 from shardline.worker.link.agent_client import AgentClient
 from shardline.worker.restore.blocks import RestoreTarget
@@ -68,10 +67,6 @@ class Description:
 
 class Contents(Listing):
     """A checkpoint's entries, with the options of one restore."""
-
-    def __init__(self, saved: list[Tensor], fitting: Fitting, may_be_renamed: bool = True) -> None:
-        super().__init__(fitting.renamed(saved), may_be_renamed)
-        self.use(fitting)
 
     def use(self, fitting: Fitting) -> None:
         self.new_name, self.fits, self.skips_missing = fitting.new_name, fitting.fits, fitting.skips_missing
@@ -126,8 +121,10 @@ class Pinned:
 
     def contents(self, **options: Unpack[RestoreOptions]) -> Contents:
         if options.get("rename") is not None:
-            return Contents(self._saved, Fitting(**options))
-        (contents := copy.copy(self._contents)).use(Fitting(**options))
+            contents = Contents.of(Fitting(**options).renamed(self._saved), may_be_renamed=True)
+        else:
+            contents = copy.copy(self._contents)
+        contents.use(Fitting(**options))
         return contents
 
     def trees(self) -> list[Tree]:
@@ -141,12 +138,12 @@ class Pinned:
 
     def _read_saved(self, contents: Contents, held_names: Iterable[str]) -> Saved:
         values: dict[str, Any] = {}
-        if self.world_size == self.reader.world_size and self._tree_names and (own := self._entry):
+        if self.world_size == self.reader.world_size and self._all.has_under(f"{TREES}-") and (own := self._entry):
             trees, positions = self._trees(own.trees), np.frombuffer(own.positions, "<i4").tolist()
             values = {name: own.values[positions[number]] for tree in trees for name, number in tree.own.items()}
             saved = Saved(contents, trees, values, is_own=True)
             others = filter(saved.is_of_other_ranks, held_names)
-            if not any(name in contents or contents.names_under(f"{name}.") for name in others):
+            if not any(name in contents or contents.has_under(f"{name}.") for name in others):
                 return saved
         if not (trees := [tree for tree in self.trees_of_all_ranks.values() if tree.is_exact]):
             outlines = [each.name for each in self._saved if each.dtype == VALUE and is_outline(each.name)]
@@ -161,7 +158,7 @@ class Pinned:
     @cached_property
     def trees_of_all_ranks(self) -> dict[str, Tree]:
         """Their parts, by name."""
-        return dict(zip(self._tree_names, self._trees(self._tree_names), strict=True))
+        return dict(zip(names := self._all.names_under(f"{TREES}-"), self._trees(names), strict=True))
 
     @property
     def has_own_copies(self) -> bool:
@@ -173,8 +170,8 @@ class Pinned:
 
     @cached_property
     def _own_copies(self) -> OwnCopies:
-        is_saved = any(each.name == TREES for each in self.listed[self._ours])
-        return OwnCopies(self.trees_of_all_ranks, partial(self._read_entries, of_all_ranks=True) if is_saved else list)
+        read_entries = partial(self._read_entries, of_all_ranks=True) if TREES in self._all else list
+        return OwnCopies(self.trees_of_all_ranks, read_entries)
 
     def read_aside(self, names: Iterable[str]) -> dict[str, Any]:
         """Return a few plain values by their saved names. This does not count as the first call to `fill`."""
@@ -226,7 +223,9 @@ class Pinned:
         missing, unexpected = list[str](), list[str]()
         first = flat.boxes[0].name if flat.boxes else None
         if fitting.needs_contents:
-            missing, unexpected = fitting.compare(flat, saved := fitting.renamed(self._saved))
+            asked = map(self._contents.get, [*(box.name for box in flat.boxes), *(slot.name for slot in flat.slots)])
+            saved = fitting.renamed(self._saved if fitting.needs_all_names else filter(None, asked))
+            missing, unexpected = fitting.compare(flat, saved)
             self._require_nothing_left_over(flat, saved, missing)
         self._has_filled_an_array |= bool(flat.boxes)
         self._skipped_array = self._skipped_array or (None if flat.boxes else first)
@@ -265,11 +264,7 @@ class Pinned:
             self._read(RestoreTarget(values, member.rank, member.world_size, self.world_size), is_aside=True)
 
     def _trees(self, names: Iterable[str]) -> list[Tree]:
-        return list(map(Tree.unpack, self.read_aside(names).values()))
-
-    @cached_property
-    def _tree_names(self) -> list[str]:
-        return [each.name for each in self.listed[self._ours] if is_tree(each.name) and each.name != TREES]
+        return without_collections(partial(Tree.unpack_all, self.read_aside(names).values()))
 
     @cached_property
     def _entry(self) -> RankEntry | None:
@@ -289,27 +284,34 @@ class Pinned:
 
     @cached_property
     def _saved(self) -> list[Tensor]:
-        saved = self.listed.copy()
-        saved[self._ours] = [each for each in saved[self._ours] if not is_hidden(each.name)]
-        return saved
+        return [each for each in self.listed if not (each.name.startswith(HIDDEN_PREFIX) and is_hidden(each.name))]
 
     @cached_property
     def _contents(self) -> Contents:
-        return Contents(self._saved, Fitting(), may_be_renamed=False)
+        pages = self._pages.pages
+
+        def read_page(number: int) -> Page:
+            entries = _by_name(pages[number])
+            hidden = [name for name in entries if name.startswith(HIDDEN_PREFIX) and is_hidden(name)]
+            return {name: entries[name] for name in entries.keys() - hidden} if hidden else entries
+
+        return Contents(self._pages.first_names, read_page, may_be_renamed=False)
 
     @cached_property
-    def _ours(self) -> slice:
-        """The part of `listed` that has all hidden entries."""
-        edges = HIDDEN_PREFIX, f"{HIDDEN_PREFIX}\U0010ffff"
-        return slice(*(bisect_left(self.listed, edge, key=attrgetter("name")) for edge in edges))
+    def _all(self) -> Listing:
+        """It has the hidden entries too."""
+        pages = self._pages.pages
+        return Listing(self._pages.first_names, lambda number: _by_name(pages[number]), may_be_renamed=False)
 
     @cached_property
     def listed(self) -> list[Tensor]:
         """All entries in order of name, with those that Shardline has saved for itself."""
+        return without_collections(partial(list, chain.from_iterable(map(tensors_in, self._pages.pages))))
+
+    @cached_property
+    def _pages(self) -> api.Contents:
         ask = partial(api.AskContents, serial=self.serial, number=self.number, round=self.pin.round)
-        return without_collections(
-            lambda: next(each for each, _ in self._ask(ask) if isinstance(each, api.Contents)).tensors
-        )
+        return next(each for each, _ in self._ask(ask) if isinstance(each, api.Contents))
 
     def settle(self) -> None:
         """Tell the store that this rank has its bytes, and wait until it is certain that all ranks get this step."""
@@ -369,3 +371,7 @@ class Pinned:
         if not is_aside:  # What follows may use collectives, which a rank that has fallen back must not join.
             self.settle()
         target.finish()
+
+
+def _by_name(page: bytes) -> Page:
+    return {each.name: each for each in tensors_in(page)}

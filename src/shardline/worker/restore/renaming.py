@@ -33,4 +33,4 @@ def _is_done(old: str, new: str, saved: Listing, names: Collection[str]) -> bool
 
 
 def _has(saved: Listing, name: str) -> bool:
-    return name in saved or bool(saved.names_under(f"{name}."))
+    return name in saved or saved.has_under(f"{name}.")
