@@ -58,7 +58,8 @@ RUNS = {
         judges_speed=True,
     ),
     "scale.repair": Tiny("--kept-per-run 1 --seconds 5", r'"fragments_per_second": [1-9]'),
-    "scale.trees": Tiny("--writers 32 --names 3000", r"\A.* names.*\n(.*for the trees\n){2}\Z"),
+    "scale.planning": Tiny("--writers 32 --names 3000", r"\A32 ranks, .* CPU s\n\Z"),
+    "scale.trees": Tiny("--writers 32 --names 3000", r"\A.* names.*\n(.*for the walk\n){2}\Z"),
     "speed.broadcast": Tiny("--hosts 2 --mib 4 --runs 1", r"faster link \(s\): mean \d", has_own_network=True),
     "speed.capped": Tiny(
         f"{JOB} --mbit 800 --readers 3 --workers-per-host 2", r'"restore_of_limit": \d', has_own_network=True

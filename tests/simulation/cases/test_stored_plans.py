@@ -31,7 +31,7 @@ SNAPSHOT = Action("snapshot", after_seconds=1)
 def made(monkeypatch):
     """The digests of the plans that are made. Each takes 3 s."""
 
-    async def plan_slowly(call, make, digest, layouts):
+    async def plan_slowly(make, digest, layouts):
         digests.append(digest)
         await asyncio.sleep(3)
         return make(digest, layouts)

@@ -8,16 +8,12 @@ and reads a large one from the store.
 import asyncio
 import operator
 from collections.abc import Iterable, Sequence, ValuesView
-from contextlib import suppress
 
 from shardline.coordinator.context import LeaderContext
 from shardline.coordinator.launch.save import CachedPlan, LeaderSave, StateOnLeader
 from shardline.coordinator.launch.stored_plans import Made, StoredPlans
-from shardline.errors import InvalidInputError
-from shardline.format.manifest import build_index
-from shardline.format.tables import unpack_host_layouts
+from shardline.format.planning import plan_layouts
 from shardline.limits import MIB
-from shardline.plan.save import plan_save
 from shardline.plan.tallies import cancel_out
 from shardline.protocol.coordinator_api import Fingerprints, LaunchId, Tally
 from shardline.runtime import clock
@@ -151,14 +147,11 @@ class Planner:
     async def _make(self, digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
         async with self._planning:
             if self._last is None or self._last.digest != digest:
-                size = sum(map(len, layouts.values()))
                 if not (made := await self._stored.find(digest)):
-                    began, call = clock.now(), call_apart if size > _APART_BYTES else operator.call
-                    made = Made(await in_thread(call, make_plan, digest, layouts), layouts, clock.now() - began)
-                self._last, self._to_store = (
-                    made.plan,
-                    made._replace(layouts=layouts) if size > STORED_BYTES_MIN else None,
-                )
+                    began = clock.now()
+                    made = Made(await in_thread(make_plan, digest, layouts), layouts, clock.now() - began)
+                is_large = sum(map(len, layouts.values())) > STORED_BYTES_MIN
+                self._last, self._to_store = made.plan, made._replace(layouts=layouts) if is_large else None
                 self._plans_made += 1
                 self.keep_stored()
             assert self._last
@@ -170,12 +163,7 @@ def is_worth_tallying(plan: CachedPlan) -> bool:
 
 
 def make_plan(digest: bytes, layouts: dict[bytes, bytes]) -> CachedPlan:
-    plan = None
-    with suppress(InvalidInputError):
-        plan = plan_save(unpack_host_layouts(layouts.values()), joins=True)
-    # Only the boxes as the ranks hold them can tell a mistake from a copy, and say which ranks have made it.
-    plan = plan or plan_save(unpack_host_layouts(layouts.values()))
-    assignments = dict(zip(layouts, plan.assignments, strict=True))
-    size = sum(each.size for each in plan.assignments)
-    index = build_index(plan.tensors, plan.chunks)
-    return CachedPlan(digest, assignments, plan.copy_check, index, size, len(plan.tensors))
+    call = call_apart if sum(map(len, layouts.values())) > _APART_BYTES else operator.call
+    shares, copy_check, index, tensor_count = call(plan_layouts, list(layouts.values()))
+    size = sum(each.size for each in shares)
+    return CachedPlan(digest, dict(zip(layouts, shares, strict=True)), copy_check, index, size, tensor_count)
