@@ -13,9 +13,14 @@ from shardline.format.records import Run, StoredPlan
 from shardline.hosting.seats import unpack_seat
 from shardline.objects import layout
 from shardline.protocol.coordinator_api import HostStatus
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Remove
+from simulation import stories
 from simulation.cases.test_from_memory import HELD, restored
 from simulation.cases.test_outages import change_leader, set_full
+from simulation.cases.test_repair_goes_on import start_verify
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, SHAPE, outcomes, start
+from simulation.cluster import Shape
 from simulation.faults import among
 from simulation.objects import Weather
 from simulation.programs import Action, Job, Program
@@ -84,6 +89,34 @@ def test_snapshots_do_not_wait_for_a_full_store_and_the_next_commit_stores_the_p
         assert len(made) == 1
 
     play(script, ONE_COORDINATOR)
+
+
+@pytest.mark.parametrize("force", [False, True])
+def test_a_plan_is_no_damage_or_orphan_holds_up_no_drain_and_goes_after_a_recovery_and_with_its_run(force):
+    async def script(story):
+        await story.begin(axes=(0, 0))
+        await asyncio.sleep(30)
+        assert story.serials_on(*story.cluster.nodes) == {(first := story.auditor.runs["main"].plan.serial), 3 - first}
+        assert not await story.problems() and not (await start_verify(story.cluster)).damaged
+        story.add_node("spare", "server9")
+        await asyncio.sleep(5)
+        await story.drain("node0")
+        story.kill("node0", *["node1", "node2"] * force)
+        story.put_back({})
+        story.start("coordinator0")
+        await asyncio.sleep(5)
+        assert (await story.recover(force=force)).is_done
+        story.start(*["node1", "node2"] * force)
+        await asyncio.sleep(10)
+        await story.finish(story.job(Action("restore"), Action("save"), ranks=2))
+        await asyncio.sleep(10)
+        run, nodes = story.auditor.runs["main"], [*stories.nodes(1, 2), "spare"]
+        assert run.plan.serial != first and story.serials_on(*nodes) == set(rules.live_serials(run))
+        await story.call(Remove("main", [each.serial for each in run.checkpoints], False, "run"), Done)
+        await asyncio.sleep(10)
+        assert not story.serials_on(*nodes)
+
+    stories.tell(script, Shape(domains=3))
 
 
 def objects_of_plan(story):
