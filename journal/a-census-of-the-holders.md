@@ -70,6 +70,14 @@ They replace `timekeeper.py`, `missing.py`, `search.py`, `choice.py` and the old
 - In a folder or a bucket, all changes of read-only launches that wait share one record. Changes of jobs do not share one, since some of their rules look at what the leader has published, and would miss an earlier change of the same batch.
 - A rescue gives way on a host's link only while a launch that may save is reading.
 
+### The verbs
+
+`keep`, `copy` and `import` first went by what the hosts had reported, each in its own way, since they decide within a write to the record. `stakes.py` now answers all three from the census's answers so far, and asks again, so a rule can call it. It uses no chooser: a verb must spare any part that may commit, and not only the best.
+
+- One host that remembers is enough, since each has a part of whatever is whole. So `keep` no longer waits for every host to find a new leader.
+- An import asks before it joins and after its upload, as it always did in a folder. The leader's three guards within an import's own save are gone. On servers a job that passes the import's step in the moment between the question and the fence is now fenced, though the import is still refused and the snapshot committed.
+- A `copy` into a run whose job had left nothing, and whose agents were gone, waited 64 s for a roll call. It now sees that every recorded agent refuses the call. A job that takes no snapshots has no recorded hosts, and still gets the minute.
+
 ### Figures
 
 These are from real processes on a busy machine, and mostly from one run each. The first column is of the last release.
@@ -108,6 +116,5 @@ Beside 256 readers the restart first took 15.7 s on three cores. Each reader's l
 ### What it has not done
 
 - **The folder has shrunk by 4%, and not by a fifth.** The leader still needs each part's holders to have it mirrored, uploaded and read, so `barrier.py` and `mirroring.py` stay until groups merge the hosts' reports. The five minutes, slow hosts and saves in flight are rules that a census does not remove.
-- `keep`, `copy` and `import` decide within a write to the record, and so still go by what the hosts have reported.
 - If any host is silent, a lost held snapshot costs the minute, even when that host had no copy of the missing part. The record does not say who mirrors whom.
 - A holder whose key has expired can be asked, but cannot upload. [A restart now does that for it](uploading-for-a-refused-host.md).

@@ -232,7 +232,7 @@ _WRONG_CENSUSES = {
     ),
     "keep-ignores-snapshots": (
         "test_snapshots_of_kept_steps.py::test_keep_is_refused_rather_than_cost_a_held_snapshot",
-        Bug("assert|DID NOT", "coordinator/launch/keeping.py", {"if saves.membership.may_overwrite():": "if True:"}),
+        Bug("assert|DID NOT", "coordinator/launch/keeping.py", {"if each.may_overwrite is False": "if False"}),
     ),
 }
 """Tempting versions of the census. journal/a-census-of-the-holders.md names the others."""

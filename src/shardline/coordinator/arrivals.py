@@ -1,15 +1,15 @@
 """Answers those who copy a checkpoint into this store. They write its bytes and its manifest themselves."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 import msgspec
 
 from shardline.coordinator.context import LeaderContext
-from shardline.coordinator.launch.imports import may_hide_a_save, snapshots_beyond
+from shardline.coordinator.launch.census import RETURN_SECONDS
 from shardline.coordinator.launch.keeping import why_not_kept
-from shardline.coordinator.launch.saves import Saves
+from shardline.coordinator.launch.stakes import Count
 from shardline.coordinator.records import arrivals, marks, rules
 from shardline.coordinator.records.interface import copy_of
 from shardline.errors import DataLossError, RefusedError, UnavailableError
@@ -21,8 +21,8 @@ from shardline.runtime import clock
 
 T = TypeVar("T")
 
-_ENDING_SECONDS = 1.5
-"""A job that has just closed is recorded as ended within this time."""
+_CENSUS_SECONDS = RETURN_SECONDS + 1
+"""Within this time its hosts have answered, and a job that has just closed is recorded as ended."""
 
 
 class Arrivals:
@@ -31,13 +31,13 @@ class Arrivals:
         context: LeaderContext,
         write_off: Callable[[Run], set[str]],
         call_roll: Callable[[], Awaitable[None]],
-        launches: Callable[[str], Mapping[str, Saves]],
+        count: Count,
         require_not_remade: Callable[[Run, int, str], Awaitable[None]],
     ) -> None:
         """`write_off` names the launches whose jobs are known to be gone, and `call_roll` looks for more."""
         self._context, self._records = context, context.records
         self._write_off, self._call_roll = write_off, call_roll
-        self._launches, self._require_not_remade = launches, require_not_remade
+        self._count, self._require_not_remade = count, require_not_remade
 
     async def serve(self, request: ToTarget) -> CopyState:
         match request:
@@ -56,33 +56,44 @@ class Arrivals:
         return state
 
     async def _open(self, request: OpenCopy) -> int:
-        name, offer, give_up = check_run_name(request.run), request.offer, clock.now() + _ENDING_SECONDS
+        name, offer = check_run_name(request.run), request.offer
         if reason := self._context.keeper.why_saves_are_refused():
             raise RefusedError(reason)
-        while arrivals.becomes_latest(run := self._records.run(name), offer) and rules.writers(run, ()):
-            if clock.now() > give_up:
-                await self._call_roll()
-                break
+        return await self._update(name, offer, lambda run, gone: arrivals.open_copy(run, offer, gone))
+
+    async def _update(self, name: str, offer: Offer, change: Callable[[Run, set[str]], T]) -> T:
+        """`change` is also given the launches whose jobs are gone.
+
+        A copy brings its source's `keep`, which must bar no held snapshot, as launch/keeping.py explains.
+        """
+        step, began = offer.checkpoint.step, clock.now()
+
+        def gone(run: Run) -> set[str]:
+            return self._write_off(run) | {each.launch.token for each in self._count(run, began) if each.has_stopped}
+
+        def is_written(run: Run) -> bool:
+            return arrivals.becomes_latest(run, offer) and bool(rules.writers(run, gone(run)))
+
+        def is_in_doubt(run: Run) -> bool:
+            is_at_stake = arrivals.becomes_latest(run, offer) or _brings_a_keep(run, offer)
+            return is_written(run) or (is_at_stake and any(each.is_unheard for each in self._count(run, began)))
+
+        while is_in_doubt(self._records.run(name)) and clock.now() < began + _CENSUS_SECONDS:
             await asyncio.sleep(RETRY_SECONDS)
-
-        def open_copy(run: Run) -> int:
-            serial = arrivals.open_copy(run, offer, self._write_off(run))
-            self._require_no_later_snapshot(run, offer)
-            return serial
-
-        return await self._update(name, offer, open_copy)
-
-    async def _update(self, name: str, offer: Offer, change: Callable[[Run], T]) -> T:
-        """A copy brings its source's `keep`, which must bar no held snapshot, as launch/keeping.py explains."""
-        step = offer.checkpoint.step
+        if is_written(self._records.run(name)):
+            await self._call_roll()
         if _brings_a_keep(known := self._records.run(name), offer):
             await self._require_not_remade(known, step, "is not copied, since it would be kept in the target too")
 
         def checked(run: Run) -> T:
-            may_bar = _brings_a_keep(run, offer)
-            result = change(run)
+            may_bar, stakes = _brings_a_keep(run, offer), self._count(run, began)
+            ends_them = offer.purpose == "copy" and arrivals.becomes_latest(run, offer)
+            result = change(run, gone(run))
+            for stake in stakes if ends_them else ():
+                for left in [*sorted((each.step for each in stake.staged), reverse=True), *[None] * stake.is_unheard]:
+                    arrivals.require_not_ended_by(run, stake.launch.token, left, step)
             if may_bar and rules.is_protected(run, step):
-                if reason := why_not_kept(lambda: self._launches(name), step):
+                if reason := why_not_kept(stakes, step):
                     raise RefusedError(
                         f"Step {step} of run {name!r} would be kept in the target too, but {reason} Copy it again once "
                         "that job has gone on, or discard its snapshots with `shardline rewind`."
@@ -94,16 +105,6 @@ class Arrivals:
             return await self._records.update(name, checked, caller_repeats=True)
         finally:
             self._context.steps_being_kept.pop(checked, None)
-
-    def _require_no_later_snapshot(self, run: Run, offer: Offer) -> None:
-        """The record names a dead job's snapshot only once all its hosts are silent, and only if they told of it."""
-        if not (offer.purpose == "copy" and arrivals.becomes_latest(run, offer)):
-            return
-        watched = self._launches(run.name)
-        for token, newest in snapshots_beyond(run, watched, offer.checkpoint.step - 1):
-            arrivals.require_not_ended_by(run, token, newest, offer.checkpoint.step)
-        for token in may_hide_a_save(run, watched, clock.now()):
-            arrivals.require_not_ended_by(run, token, None, offer.checkpoint.step)
 
     async def _commit(self, request: CommitCopy) -> None:
         context, save, original = self._context, request.save, request.offer.checkpoint
@@ -127,11 +128,10 @@ class Arrivals:
             original=original.identity,
         )
 
-        def commit(run: Run) -> None:
+        def commit(run: Run, gone: set[str]) -> None:
             if not nodes <= context.node_addresses().keys():  # a drain waits for no copy
                 raise UnavailableError("a node has been drained since the copy was checked")
-            self._require_no_later_snapshot(run, request.offer)
-            arrivals.commit(run, request.offer, checkpoint, self._write_off(run))
+            arrivals.commit(run, request.offer, checkpoint, gone)
 
         await self._update(save.run, request.offer, commit)
         if any(each.manifest == request.manifest for each in self._records.run(save.run).checkpoints):

@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 
 from shardline.admin.router import Router
+from shardline.admin.transfer import importing as verb
 from shardline.admin.transfer.importing import Importer, Incoming
 from shardline.agent.save.upload import Uploader
-from shardline.coordinator.launch.imports import ImportGuard
 from shardline.errors import RefusedError
 from shardline.objects.patient import Patient
 from shardline.protocol.coordinator_api import GetUploadAssignment
@@ -95,7 +95,9 @@ def test_an_import_spares_a_later_snapshot_that_was_held_during_its_fence(monkey
             return segments
 
         job = await hold(story, 3)
-        monkeypatch.setattr(ImportGuard, "require_no_later_snapshot", lambda *_: None)  # only until the fence stands
+        monkeypatch.setattr(
+            verb, "_require_no_later_snapshot", lambda *_: asyncio.sleep(0)
+        )  # only until the fence stands
         monkeypatch.setattr(Importer, "_upload", upload_to_a_new_leader)
         importing = begin_import(story, 1)
         await asyncio.sleep(30)
@@ -207,7 +209,7 @@ def test_the_checker_sees_an_import_end_a_later_snapshot(monkeypatch):
         await begin_import(story, 1)
         await resumed_step(story, job)
 
-    monkeypatch.setattr(ImportGuard, "require_no_later_snapshot", lambda *_: None)
+    monkeypatch.setattr(verb, "_require_no_later_snapshot", lambda *_: asyncio.sleep(0))
     with pytest.raises(AssertionError, match="fifth promise"):
         tell(script, SHAPE)
 

@@ -9,6 +9,7 @@ from shardline.admin.access import Storage, open_access
 from shardline.admin.transfer.copying import copy
 from shardline.coordinator.launch.uploads import Uploads
 from shardline.errors import RefusedError
+from shardline.format.records import SaveId
 from shardline.objects.patient import Patient
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Keep, Remove
@@ -262,3 +263,46 @@ def test_nor_does_it_from_a_machine_that_cannot_reach_the_job(desk):
         assert story.history.commits[-1].attempt.is_snapshot, "the held snapshot has not been committed"
 
     tell(script)
+
+
+def test_a_copy_does_not_wait_for_a_job_whose_agents_have_stopped_with_all_committed():
+    async def script(story):
+        cluster, other = story.cluster, FakeBucket(story.cluster.random, "s3://simulated/other")
+
+        async def copy_between(*buckets):
+            source, target = (Storage(Patient(each.client()), 120) for each in buckets)
+            async with source.connect() as leader:
+                await copy(leader, target, RUN, 3, lambda *_: None)
+
+        await story.commit(3, keep_last=5)
+        await cluster.new_process("copy out", NEAR_DESK).spawn(copy_between(cluster.bucket, other))
+        job = story.job(Action("rewind", step=1), Action("snapshot"), FOR_GOOD, ranks=2, keep_last=5)
+        await outcomes(job, 1)
+        story.auditor.removals[SaveId(RUN, serial := story.entry.run.checkpoints[-2].serial)] += 1
+        await story.operator.run(lambda router: router.call(Remove(RUN, [serial], False), Done), NEAR_DESK)
+        job._ranks[0].process.kill()
+        await story.until(lambda: story.entry.run.launches[-1].is_drained, 20, "the rescue")
+        for process in story.processes_on(*cluster.training_hosts):
+            process.kill()
+        story.cluster.bucket.on_change = lambda *_: None  # The auditor knows no copies.
+        copying = cluster.new_process("copy back", NEAR_DESK).spawn(copy_between(other, cluster.bucket))
+        await story.until(copying.done, 5, "the copy")
+        copying.result()
+
+    tell(script)
+
+
+@pytest.mark.parametrize(("step", "is_refused"), [(2, False), (3, True)])
+def test_keep_goes_by_the_answers_of_one_host_while_the_others_do_not_find_a_new_leader(step, is_refused):
+    async def script(story):
+        story.start(*story.servers)
+        again = Action("restore older", step=1), Action("snapshot"), Action("snapshot"), FOR_GOOD
+        job = story.job(*[Action("save")] * 3, *again, ranks=3, keep_last=5)
+        assert (await outcomes(job, 5))[-1] == "held"
+        await asyncio.sleep(1)
+        cut_off(story.cluster, story.cluster.hosts[1:])
+        change_leader(story.cluster)
+        with pytest.raises(RefusedError, match="holds a snapshot") if is_refused else contextlib.nullcontext():
+            await story.call(Keep(RUN, step, True), Done)
+
+    stories.tell(script, Shape(domains=3, hosts=3), is_audited=False)

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from shardline.admin.router import Router, tier_of
+from shardline.admin.router import tier_of
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError, UnavailableError
 from shardline.format.records import Attempt, SaveId, SaveOutcome
 from shardline.format.segments import Scattered, Segment
@@ -141,9 +141,8 @@ class Importer:
                 save_id = SaveId(run, upload.serial)
                 new_writer = partial(tier_of(leader).writer, save_id, agentless.nodes)
                 segments, figures = await agentless.during(self._upload(new_writer, note_progress))
-                # The job may have gone on until the fence, and the verb's own coordinator would not know.
-                if isinstance(leader, Router) and not overwrite:
-                    await agentless.during(_require_no_later_snapshot(leader, run, step))
+                if not overwrite:  # The job may have gone on until the fence.
+                    await agentless.during(_require_no_later_snapshot(leader, run, step, _SILENCE_SECONDS))
                 save.report = UploadResult(upload, segments, samples=bytes(8 * len(self._parts)), warm_address="")
                 save.report.figures, save.report.may_be_nan = figures, self._may_be_nan
                 await until(lambda view: view.outcomes)
@@ -167,9 +166,16 @@ class Importer:
         return segments, measuring.finish()
 
 
-async def _require_no_later_snapshot(leader: LeaderClient, run: str, step: int) -> None:
-    began = clock.now()
-    while not (await leader.call(CheckImport(run, step, clock.now() - began), Flushed)).is_done:
+async def _require_no_later_snapshot(leader: LeaderClient, run: str, step: int, patience: float = 0) -> None:
+    """Silent hosts get their time anew after an outage of the store, which it outlasts for `patience`."""
+    give_up = (began := clock.now()) + patience
+    while True:
+        try:
+            if (await leader.call(CheckImport(run, step, clock.now() - began), Flushed)).is_done:
+                return
+        except UnavailableError:
+            if (began := clock.now()) >= give_up:
+                raise
         await asyncio.sleep(_LOOK_SECONDS)
 
 

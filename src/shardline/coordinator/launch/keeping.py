@@ -9,7 +9,7 @@ import asyncio
 from collections.abc import Callable
 
 from shardline.coordinator.context import LeaderContext
-from shardline.coordinator.launch.rescue import Launches
+from shardline.coordinator.launch.stakes import Count, Stake
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
 from shardline.format.records import Checkpoint, Run, Seen
@@ -20,23 +20,22 @@ from shardline.runtime import clock
 Rule = Callable[[Run], None]
 
 
-def why_not_kept(launches: Launches, step: int) -> str:
+def why_not_kept(stakes: list[Stake], step: int) -> str:
     """Say whose snapshot might never commit if the step were kept now."""
-    for token, saves in launches().items():
-        if saves.membership.may_overwrite():
-            continue
-        if saves.ledger.may_commit_a_snapshot_of(step):
-            return f"launch {token!r} has made that step again, and holds a snapshot of it."
-        if saves.ledger.record.takes_snapshots and saves.intake.may_lack_work(clock.now()):
-            return f"launch {token!r} may have made that step again, and its hosts have not said what they hold."
+    for stake in (each for each in stakes if each.may_overwrite is False):
+        if any(each.is_snapshot and each.step == step for each in stake.staged):
+            return f"launch {stake.launch.token!r} has made that step again, and holds a snapshot of it."
+        if stake.may_hide_a_snapshot:
+            return f"the hosts of launch {stake.launch.token!r} have not said what they hold."
     return ""
 
 
 class Keeping:
     """One request to keep a step."""
 
-    def __init__(self, request: Keep, launches: Launches, context: LeaderContext) -> None:
-        self._request, self._step, self._launches, self._context = request, request.step, launches, context
+    def __init__(self, request: Keep, count: Count, context: LeaderContext) -> None:
+        self._request, self._step, self._count, self._context = request, request.step, count, context
+        self._began = clock.now()
         self._checkpoint = rules.find_step(context.records.run(request.run), self._step)
 
     async def carry_out(self, guarded: Callable[[Rule], Rule]) -> None:
@@ -67,7 +66,8 @@ class Keeping:
         self._context.steps_being_kept[self] = run.name, self._step
 
     def _hindrance(self) -> str:
-        return why_not_kept(self._launches, self._step) if self._checkpoint else ""
+        run = self._context.records.run(self._request.run)
+        return why_not_kept(self._count(run, self._began), self._step) if self._checkpoint else ""
 
 
 def _is_meant(run: Run, checkpoint: Checkpoint, seen: Seen) -> bool:

@@ -117,10 +117,6 @@ class Ledger:
             self.lost if self.lost and self.lost.sequence > later and not rules.is_void(self.run, self.record) else None
         )
 
-    def may_commit_a_snapshot_of(self, step: int) -> bool:
-        partial = (each for each in self.live.values() if each.is_snapshot and each.state is StateOnLeader.COLLECTING)
-        return any(each.attempt.step == step for each in (*partial, *self.uncommitted_snapshots()))
-
     def has_called_save(self) -> bool:
         return bool(rules.outcomes(self.record)) or not all(each.is_snapshot for each in self.endings)
 
