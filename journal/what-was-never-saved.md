@@ -42,3 +42,18 @@ The other three were read, and not run.
 
 A stage is now refused if an argument of its scheduler's constructor is not the stored one. That needs no word from other ranks, and `may_differ` takes the stored value. It also refuses a pipeline whose settings were all changed on purpose, which has that remedy. To keep the fresh value would have been silently wrong for that one.
 All four stay on the list of bugs, in what is left of them. [Records with names of a mount's own](forks-on-mounts-that-cache.md) were built later.
+
+## A third look
+
+**The scheduler is a limit.** What is left of it is an attribute that began alike on all stages and then diverged: progress such as `best`, or a setting that the program changed on one stage as it ran. Take two jobs of one program, in which stage 0 has seen a best loss of 1, and stage 1 of 1 or of 2. Format 2 stored one stage's value, so both checkpoints have the same bytes. The fresh schedulers are alike too, since neither has seen a loss. A restore thus has the same inputs and must give stage 1 two different values. To refuse both would refuse every pipeline with a scheduler. DCP's files are no better: two ranks saved a `ReduceLROnPlateau` with a best loss of 1 and 2 and a patience of 10 and 11, and both got 1 and 11 back.
+
+**DeepSpeed stays a bug.** No rule can bring back what was not stored, but DeepSpeed's own files have it, so it is no limit. The warning now goes by the code and not by the keys, so it covers an optimizer's hooks, and a module that puts a value under a buffer's own key. To refuse such a step unless `missing="skip"` is given would end the wrong answer, but would stop every such job at its upgrade, and the release that saved it had resumed without those values too.
+
+**Lightning stays a bug.** A true length does tell the two cases apart, but only at the end of the pass. A loader that goes back by n batches and one that begins a full pass give the same calls for n batches, whatever n is.
+
+| Option | Why not |
+|---|---|
+| Read the pass through once, and load the state again | Every loader with a state would cost an epoch of reading at the resume. |
+| Read ahead by a fixed number | It is a guess, and a save meanwhile would get a state that is beyond the trained batches. |
+| Read ahead for as long as the state stays the saved one | A state that has only the epoch's number stays so, and the whole epoch would be in memory. |
+| Load no state, as Lightning's file of an epoch's end does | It is exact wherever that file is, and deletes code. But an endless stream, which resumes exactly today and did in that release, would begin again. None of the 52 loaders gains. |

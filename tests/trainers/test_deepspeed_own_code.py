@@ -2,6 +2,7 @@
 
 import os
 import secrets
+from unittest import mock
 
 import pytest
 import torch
@@ -106,3 +107,34 @@ def losses(store, run, stage, kind, is_older):
 def test_the_losses_are_an_unbroken_job_s(healthy, stage, kind, is_older):
     ((resumed, unbroken),) = on_ranks(healthy, 1, losses, secrets.token_hex(8), stage, kind, is_older)
     assert resumed == unbroken
+
+
+def warnings_of_an_older_step(store, run):
+    os.environ.update(RANK="0", LOCAL_RANK="0", WORLD_SIZE="1")
+    from trainers.deepspeed_on_cpu import deepspeed
+
+    # isort: split
+    from shardline.deepspeed import Checkpointer, older
+
+    def build():
+        model = torch.nn.Sequential(torch.nn.Linear(4, 4), Late())
+        model[0].register_buffer("shift", torch.rand(4))
+        config = {"train_batch_size": 1, "zero_allow_untested_optimizer": True, "zero_optimization": {"stage": 2}}
+        return deepspeed.initialize(model=model, optimizer=torch.optim.Adam(model.parameters()), config=config)[0]
+
+    plain, hooked_optimizer, hooked_module = build(), build(), build()
+    hooked_optimizer.optimizer.optimizer.register_state_dict_post_hook(lambda _, state: state | {"count": 1})
+    hooked_module.module.register_state_dict_pre_hook(lambda module, *_: module[0].shift.fill_(1))
+    found = []
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, {"engine": as_an_earlier_release(plain)})
+        for engine in plain, hooked_optimizer, hooked_module:
+            with mock.patch.object(older, "log") as log:
+                ckpt.restore({"engine": engine})
+            found.append([each.args[1] for each in log.warning.call_args_list])
+    return found
+
+
+def test_an_older_step_warns_of_any_own_code_that_it_has_gone_around(healthy):
+    (found,) = on_ranks(healthy, 1, warnings_of_an_older_step, secrets.token_hex(8))
+    assert found == [[], ["engine.optimizer"], ["engine.module"]]

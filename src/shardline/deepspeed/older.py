@@ -23,6 +23,16 @@ def is_older(name: str, contents: Contents) -> bool:
     return f"{name}.groups" in contents and f"{name}.optimizer" not in contents
 
 
+def _overrides(thing: object, base: type, method: str) -> bool:
+    return getattr(getattr(thing, method), "__func__", None) is not getattr(base, method)
+
+
+def _has_own_saving(module: torch.nn.Module) -> bool:
+    """Such code may put what it keeps elsewhere under a buffer's own key, so the keys show nothing."""
+    is_own = any(_overrides(module, torch.nn.Module, each) for each in ("state_dict", "_save_to_state_dict"))
+    return bool(is_own or module._state_dict_pre_hooks or module._state_dict_hooks)
+
+
 class OlderLayers(Layers):
     def to_fill(self) -> Any:
         self._buffers, self._with_extra_state = dict[str, torch.Tensor](), dict[str, Any]()
@@ -33,7 +43,7 @@ class OlderLayers(Layers):
             if type(module).get_extra_state is not torch.nn.Module.get_extra_state:
                 self._with_extra_state[saved_name(f"{path}._extra_state".removeprefix("."))] = module
         self._restored = self._buffers | {name: each.get_extra_state() for name, each in self._with_extra_state.items()}
-        if not self._restored.keys() >= set(map(saved_name, self._others)):
+        if any(map(_has_own_saving, self._engine.module.modules())):
             log.warning(_NOT_SAVED, self._prefix[:-1])
         self._restored |= {
             key: as_no_placeholder(each) for key, each in self._restored.items() if torch.is_tensor(each)
@@ -59,7 +69,8 @@ class OlderOptimizer(InnerOptimizer):
     def _take(self, groups: tuple[dict[str, Any], ...], moments: list[Moments], rest: dict[str, Any]) -> None:
         """There is no `rest`. Each group's options and counts are among the `groups`."""
         trained, optimizer = self._trained_groups(groups), self._optimizer
-        if type(optimizer).state_dict is not torch.optim.Optimizer.state_dict:
+        hooks = optimizer._optimizer_state_dict_pre_hooks or optimizer._optimizer_state_dict_post_hooks
+        if hooks or _overrides(optimizer, torch.optim.Optimizer, "state_dict"):
             log.warning(_NOT_SAVED, f"{self._name}.optimizer")
         for own, group in zip(optimizer.param_groups, groups, strict=True):
             own.update(group["options"])
