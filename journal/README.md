@@ -29,6 +29,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Mounts that cache: NFS with `nocto`, and FUSE](mounts-that-cache.md)
 - [Two mounts go on from one record](forks-on-mounts-that-cache.md)
 - [A restart uploads for hosts whose key has expired](uploading-for-a-refused-host.md)
+- [Readers ride along in a job's records](readers-ride-along.md)
 - [What real clusters and clouds do](real-clusters-and-clouds.md)
 - [Hosting the coordinator in the job's agents](hosting-the-coordinator.md)
 - [A run's leader outlasts its storage](outlasting-the-storage.md)

@@ -12,7 +12,7 @@ import contextlib
 import logging
 import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
-from typing import Any, Self, TypeVar
+from typing import Any, Self, TypeVar, cast
 
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.election.confirmation import SharedCheck
@@ -31,6 +31,7 @@ from shardline.runtime.tasks import TaskScope
 T = TypeVar("T")
 _Waiting = tuple[Callable[[Run], Any], asyncio.Future[Any], float]
 """A reader's change, what waits for it, and when it must have begun."""
+_Outcomes = dict[asyncio.Future[Any], tuple[object, Exception | None]]
 
 log = logging.getLogger(__name__)
 
@@ -64,6 +65,11 @@ class LogRecords:
         self._lock = asyncio.Lock()
         self._look_seconds = 0.0
         self._readers: list[_Waiting] = []
+        self._serving: asyncio.Task[None] | None = None
+        self._updated_at, self._record_seconds = -math.inf, 0.0
+        """When the last record was made for another than a reader, and how long the last record took."""
+        self._questions = 0
+        """How often it has begun to ask the storage."""
         self._waiting_since = math.inf
         self._look_with_others = SharedCheck(self._look, background)
         self._background = background
@@ -148,16 +154,16 @@ class LogRecords:
         self._require_going_on()
 
     async def update(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
+        """Its record also takes the changes of the readers that wait."""
         self.run(name)
-        return await self.change(lambda entry: change(entry.run), caller_repeats)
+        return await self._change_with_readers(change, caller_repeats)
 
     async def update_for_reader(self, name: str, change: Callable[[Run], T], caller_repeats: bool = False) -> T:
-        """All readers that wait share the next record, so however many they are, they take one turn from a job."""
+        """All readers that wait share the next record, whoever makes it."""
         self.run(name)
-        if not self._readers:
-            self._background.spawn(self._serve_readers())
         done: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         self._readers.append((change, done, clock.now() + self._callers_seconds if caller_repeats else math.inf))
+        self._see_to_readers()
         try:
             while not done.done():
                 await asyncio.wait([done], timeout=self._callers_seconds if caller_repeats else None)
@@ -167,28 +173,53 @@ class LogRecords:
         finally:
             done.cancel()
 
-    async def _serve_readers(self) -> None:
-        batch, outcomes = list[_Waiting](), dict[asyncio.Future[Any], tuple[object, Exception | None]]()
+    def _see_to_readers(self) -> None:
+        if self._readers and (not self._serving or self._serving.done()):
+            self._serving = self._background.spawn(self._serve_readers())
 
-        def apply_all(entry: Entry) -> None:
-            if not batch:
+    async def _serve_readers(self) -> None:
+        """A job's changes come in a row, and each would wait for a record that readers had begun in the gap before it.
+
+        So readers make one of their own only once no other has been made for as long as a record takes.
+        """
+        try:
+            while self._readers:
+                await asyncio.sleep(max(self._updated_at + self._record_seconds - clock.now(), 0))
+                if self._lock.locked() and not self.is_stuck:
+                    async with self._turn(None):
+                        pass
+                if clock.now() >= self._updated_at + self._record_seconds and self._readers:
+                    await self._change_with_readers(None, False)
+        except BaseException as error:
+            failure = error if isinstance(error, Exception) else UnavailableError(str(self.failure))
+            waiting, self._readers = self._readers, []
+            for done in (done for _, done, _ in waiting if not done.done()):
+                done.set_exception(failure)
+
+    async def _change_with_readers(self, change: Callable[[Run], T] | None, caller_repeats: bool) -> T:
+        """They come last, since a job's rule may go by what is published, and would miss their changes."""
+        batch, outcomes, is_news = list[_Waiting](), _Outcomes(), False
+
+        def apply_all(entry: Entry) -> T:
+            nonlocal is_news
+            result = change(entry.run) if change else None
+            is_news = entry.run != self.entry.run
+            if not batch and (is_news or not change):
                 batch[:], self._readers = self._readers, []
-            for change, done, _ in (each for each in batch if not each[1].done()):
-                try:
-                    result = change(draft := copy_of(entry.run))
-                    outcomes[done], entry.run = (result, None), draft
-                except Exception as error:
-                    outcomes[done] = None, error
+            outcomes.clear()
+            entry.run = _apply([each for each in batch if not each[1].done()], entry.run, outcomes)
+            return cast(T, result)
 
         try:
-            await self.change(apply_all)
-        except BaseException as error:
-            if not batch:
-                batch[:], self._readers = self._readers, []
-            failure = error if isinstance(error, Exception) else UnavailableError(str(self.failure))
-            outcomes = {done: (None, failure) for _, done, _ in batch}
-        for done, (result, refusal) in (each for each in outcomes.items() if not each[0].done()):
-            done.set_exception(refusal) if refusal else done.set_result(result)
+            result = await self.change(apply_all, caller_repeats)
+        except BaseException:
+            self._readers[:0] = batch
+            self._see_to_readers()
+            raise
+        self._updated_at = clock.now() if is_news else self._updated_at
+        for done, (answer, refusal) in (each for each in outcomes.items() if not each[0].done()):
+            done.set_exception(refusal) if refusal else done.set_result(answer)
+        return result
 
     async def change(self, rule: Callable[[Entry], T], caller_repeats: bool = False, writes_anyway: bool = False) -> T:
         """Like `update`, for the whole record."""
@@ -233,9 +264,12 @@ class LogRecords:
         draft.called = {each: number for each, number in draft.called.items() if each in others}
 
     async def _look(self) -> None:
+        """Any turn that asks the storage after this call has begun does as well."""
         with contextlib.suppress(ShardlineError):  # `confirm` raises it
+            questions = self._questions
             async with self._turn(None):
-                await self._is_newest(self.entry)
+                if self._questions <= questions:
+                    await self._is_newest(self.entry)
 
     async def _is_newest(self, entry: Entry) -> bool:
         async with self._asking():
@@ -248,6 +282,7 @@ class LogRecords:
         async with self._asking():
             is_ours, newest = await self._log.append(before, draft)
             self.writes += is_ours
+            self._record_seconds = min(self.seconds_waited, CALLER_SECONDS)
             self._take(newest, is_ours)
         self._require_going_on()
         return is_ours
@@ -273,7 +308,7 @@ class LogRecords:
 
     @contextlib.asynccontextmanager
     async def _asking(self) -> AsyncIterator[None]:
-        self._waiting_since = clock.now()
+        self._waiting_since, self._questions = clock.now(), self._questions + 1
         try:
             yield
         except ShardlineError as error:
@@ -281,6 +316,9 @@ class LogRecords:
             self.end(error)
         except Exception:
             self.end(self.failure)
+            raise
+        except asyncio.CancelledError:
+            self._questions -= 1
             raise
         finally:
             self._waiting_since, self._error = math.inf, None
@@ -305,6 +343,19 @@ class LogRecords:
     def _require_going_on(self) -> None:
         if self.ended.is_set():
             raise UnavailableError(str(self.failure)) from self.failure
+
+
+def _apply(batch: list[_Waiting], run: Run, outcomes: _Outcomes) -> Run:
+    """A rule that raises may have changed the run in part. A copy for each would cost the square of the readers."""
+    while batch:
+        draft = copy_of(run)
+        try:
+            for change, done, _ in batch:
+                outcomes[done] = change(draft), None
+            return draft
+        except Exception as error:
+            outcomes[done], batch = (None, error), [each for each in batch if each[1] is not done]
+    return run
 
 
 class _Visitor(LogRecords):
