@@ -7,7 +7,6 @@ from typing import TypeVar
 import msgspec
 
 from shardline.coordinator.context import LeaderContext
-from shardline.coordinator.launch.census import RETURN_SECONDS
 from shardline.coordinator.launch.keeping import why_not_kept
 from shardline.coordinator.launch.stakes import Count
 from shardline.coordinator.records import arrivals, marks, rules
@@ -15,7 +14,7 @@ from shardline.coordinator.records.interface import copy_of
 from shardline.errors import DataLossError, RefusedError, UnavailableError
 from shardline.format.manifest import head_size
 from shardline.format.records import Run, check_run_name
-from shardline.limits import RETRY_SECONDS
+from shardline.limits import RETRY_SECONDS, RETURN_SECONDS
 from shardline.protocol.copy_api import CommitCopy, CopyState, NoteCopy, Offer, OpenCopy, ToTarget
 from shardline.runtime import clock
 
