@@ -10,6 +10,7 @@ from unittest.mock import patch
 from shardline.limits import GROUP_RANKS
 from shardline.runtime import clock
 from simulation.cluster import Cluster, TraceHandler
+from simulation.footings import as_the_shape_says
 from simulation.scale import as_if_large, scaled_down
 
 
@@ -31,6 +32,7 @@ def traced(cluster: Cluster, with_messages: bool = False) -> Iterator[None]:
         undo.enter_context(patch("shardline.hosting.door.new_secret", lambda: clock.random().randbytes(32)))
         if cluster.shape.has_local_disks:
             undo.enter_context(cluster.host_folders.watching_syncs())
+        undo.enter_context(as_the_shape_says(cluster))
         logger.propagate = False
         logger.setLevel(logging.INFO)
         logger.addHandler(handler)
