@@ -181,6 +181,7 @@ def test_a_sick_disk_costs_only_the_outcome_held(trouble: str, monkeypatch: pyte
             sicken(monkeypatch, sick, 25 * (trouble == "hung"), fails=True)
         cluster.has_spent = True
         assert await outcomes(job, 3) == ["held", "staged", "staged"] and written(cluster)[1] == 6
+        assert "host 'host1' cannot write to its disk" in launches_on(cluster, "host0")[0].view.held_back  # type: ignore[union-attr]
         sick.clear()
         assert (await outcomes(job, 4))[3] == "held"
         await asyncio.sleep(30)

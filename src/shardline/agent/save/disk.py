@@ -1,13 +1,14 @@
 """Writes parts to the host's disk, past the page cache and off the event loop, and counts what that wears the drive.
 
-A disk may hang. So no call is awaited for longer than `DISK_HUNG_SECONDS`, and a call that is left behind can harm only
-the copy that it was for.
+A disk may hang. So a call is left behind once none has ended for `DISK_HUNG_SECONDS`, and can then harm only the copy
+that it was for.
 """
 
 import asyncio
 import contextlib
 import errno
 import fcntl
+import math
 import os
 import shutil
 import threading
@@ -49,6 +50,7 @@ class Disk:
         """For mirrors, on their way from a link to the disk."""
         self._unawaited: set[asyncio.Future[None]] = set()
         self._overdue: asyncio.Future[Any] | None = None
+        self._last_ended = -math.inf
 
     @property
     def is_hung(self) -> bool:
@@ -58,10 +60,13 @@ class Disk:
         """While an earlier call hangs, this fails at once, so that snapshots go on without the disk."""
         if not self.is_hung:
             future = asyncio.get_running_loop().run_in_executor(_threads, job, *arguments)
-            future.add_done_callback(lambda done: done.exception())  # its caller may have gone
+            future.add_done_callback(self._note_end)
+            began = clock.now()
             try:
-                if (await asyncio.wait([future], timeout=DISK_HUNG_SECONDS))[0]:
-                    return future.result()
+                since = -math.inf
+                while since < (since := max(began, self._last_ended)):  # A disk that ends other calls is only slow.
+                    if (await asyncio.wait([future], timeout=since + DISK_HUNG_SECONDS - clock.now()))[0]:
+                        return future.result()
                 self._overdue = future
             finally:
                 del future  # It holds its error, whose traceback holds this frame. That cycle would keep the arenas.
@@ -88,6 +93,10 @@ class Disk:
     async def close(self) -> None:
         if self._unawaited:
             await asyncio.wait(self._unawaited, timeout=DISK_HUNG_SECONDS)
+
+    def _note_end(self, future: asyncio.Future[Any]) -> None:
+        self._last_ended = clock.now()
+        future.exception()  # Its caller may have gone, and asyncio would log the error.
 
 
 class DiskCopy:

@@ -51,6 +51,13 @@ class Writing:
                 break
         return kept
 
+    def laggards(self, snapshots: Sequence[LeaderSave]) -> dict[str, str]:
+        """By name, the hosts whose disks have kept the last snapshot from being held."""
+        membership, decided = self._membership, [each for each in snapshots if each.outcome][-1:]
+        uses = (use for each in decided if each.is_chosen and each.lacks_disk for use in each.barrier.disk_uses.items())
+        ranks = (rank for holder, use in uses if use & DiskUse.FAILED for rank in membership.ranks_of(holder.agent))
+        return dict.fromkeys(sorted(membership.hosts.get(each, "") for each in ranks), "cannot write to its disk")
+
     def _is_being_written(self, snapshot: LeaderSave, now: float) -> bool:
         barrier, membership = snapshot.barrier, self._membership
         due = (each for each, use in barrier.disk_uses.items() if use & (DiskUse.DUE | DiskUse.FAILED) == DiskUse.DUE)
