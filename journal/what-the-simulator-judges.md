@@ -81,6 +81,8 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | lost catalog | The request for `recover` | The catalog lacks no write of its last term or a later one, and a leader has written a new record. |
 | node of a clone at a leader's start | The same | That node has stopped, and a leader has written a new record. |
 | term that no voter has any more | The same | A voter has the catalog's term, and a leader has written a new record. |
+| skip while a host's few arenas are busy | A skip on a host with one arena or two | A call has no outcome, a part is being written or uploaded, the agent is new, or a held snapshot cannot move. |
+| staged snapshot that a later call has overwritten | A restart that misses a staged snapshot | A later call has begun its copy on a host with two arenas, or with one and a disk that has refused writes. |
 | late word of a lost catalog | The same, passed on by a process that does not lead | 30 s after one of those three has ended. |
 | step restored from before a catalog loss | A first save whose restored step may be too old | It covers only steps that were no longer the latest when the catalog was lost or recovered. |
 | too many voters have lost their records | A store that needs `recover --force` | Enough voters have intact records. The disks decide that, and not the leader. |

@@ -105,6 +105,7 @@ def store(
     place, disks, stack = folder.name.partition("-")[2], folder / "disks", contextlib.ExitStack()
     everyone = HOSTS if place in PLACES else names(place.endswith("etcd"), "domains" in place)
     disks.mkdir(parents=True)
+    os.environ["SHARDLINE_SPILL_DIR"] = str(disks / "spill")
     walls = isolation.Isolation([*everyone, *[STORAGE] * (place in PLACES)], disks) if isolated else None
     roles = Roles(addresses := walls.addresses if walls else isolation.loopback_addresses(everyone))
     if place in PLACES:

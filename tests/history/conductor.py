@@ -21,6 +21,8 @@ from history.workload import REWOUND, RUNS, draw_launch, draw_slip, draw_snapsho
 PATIENCE = 120.0
 _DECODER: msgspec.json.Decoder[Entry | record.Poll] = msgspec.json.Decoder(Entry | record.Poll)
 _OVERLAPPING_MAX = 4
+_MEMORY_BUDGETS = 700_000, 1_200_000, 2_400_000
+"""A third of the stores have these. As the hosts' shares vary, they give every footing, down to arenas on the disk."""
 _SILENT_HOST_SECONDS = 2.0
 _PROBE_BYTES, _STARVED_RATIO = 16 << 20, 1.3
 """Hashing that much takes about 25 ms. With a processor to spare, it takes hardly more by the clock on the wall."""
@@ -180,6 +182,8 @@ class Conductor:
                 else:
                     launch = draw_launch(draw, number, run, writes, hosts, self._commits[run][-8:])
                 launch.aim = aim
+                if run.endswith(record.SNAP) and self._seed % 3 == 0:
+                    launch.memory_budget = random.Random(f"{launch.seed} budget").choice(_MEMORY_BUDGETS)
                 if run.endswith(record.SNAP) and not aim.startswith("snapshots: rescues"):
                     latest = (at for at, step in enumerate(launch.restores) if step is None)
                     launch.held = [at for at in latest if random.Random(f"{launch.seed} held {at}").random() < 0.5]

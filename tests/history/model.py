@@ -85,6 +85,11 @@ class Save:
     def had(self, copying: record.Copying) -> bool:
         return any(call.copying == copying for call in self.calls.values())
 
+    @property
+    def lacked_one_of_few_arenas(self) -> bool:
+        reasons = "the one arena that fits was still in use", "all 2 arenas were still in use"
+        return bool(self.launch.memory_budget) and any(map(self.failed_for, reasons))
+
     def failed_for(self, words: str) -> bool:
         return any(words in reason for reason in self.reasons)
 

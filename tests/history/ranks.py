@@ -65,6 +65,8 @@ class Rank:
     def work(self, store: str) -> None:
         launch = self._launch
         os.environ["SHARDLINE_WARM"] = str(bool(sort_of(launch.run)))  # for the agent that we may start
+        if launch.memory_budget:
+            os.environ["SHARDLINE_MEMORY_BUDGET"] = str(launch.memory_budget)
         try:
             with Checkpointer(
                 store,

@@ -92,6 +92,8 @@ class Launch(Event):
     """The numbers of the restores that ask for "held". Their entries in `restores` are None."""
     sound: list[int] = msgspec.field(default_factory=list)
     """Likewise, those that ask for "sound"."""
+    memory_budget: int = 0
+    """In bytes, for an agent that it starts. If one launch with snapshots has it, all of that store's do."""
     nan_steps: list[int] = msgspec.field(default_factory=list)
     """The saves in which the last rank has a NaN."""
 
