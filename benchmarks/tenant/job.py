@@ -105,7 +105,7 @@ def with_shardline(state: dict[str, Any], weights: list[torch.Tensor]) -> None:
     saves: list[Any] = []
     torch.distributed.barrier()
     began = time.monotonic()
-    with Checkpointer(settings["store"], "run") as ckpt:
+    with Checkpointer(settings["store"], "run", mirror=settings.get("mirror", True)) as ckpt:
         joining = time.monotonic() - began
         await_the_limit(sum(each.nbytes for each in weights) * settings["is_untouched"])
         torch.distributed.barrier()

@@ -12,6 +12,7 @@ from typing import Any
 
 from benchmarks.lost_time.model import TENANT
 from benchmarks.tenant.hosts import HOSTS, RANKS, Job, Site, job
+from benchmarks.tenant.writes import writes
 from shardline.limits import NOTICE_SECONDS
 
 Figures = dict[str, Any]
@@ -149,5 +150,5 @@ def _with_new_run(site: Site) -> Site:
 
 
 ROWS: dict[str, Callable[[Site], Iterator[Figures]]] = {
-    each.__name__: each for each in (plain, memory, dcp, crash, notice, killed, evicted, little, kills)
+    each.__name__: each for each in (plain, memory, dcp, crash, notice, killed, evicted, little, kills, writes)
 }
