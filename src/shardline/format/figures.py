@@ -1,7 +1,6 @@
 """What a commit records of the values in each floating-point tensor."""
 
 import sys
-import zlib
 from collections.abc import Iterator, Mapping, Sequence
 from functools import cached_property
 
@@ -10,13 +9,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.format.parsing import inflate, require
+from shardline.native.deflate import deflate
 from shardline.native.measure import FORMAT_NUMBERS
 from shardline.plan.boxes import Tensor
 
 Rows = NDArray[np.float64]
 """A row for each tensor, with the four numbers of `Figures`. They are all zero for one that is not floating-point."""
 FLOAT_MAX = sys.float_info.max
-_ROW_BYTES = 32
+_ROW_BYTES, _ROWS_IN_CACHE = 32, 1024
 
 
 class Figures(msgspec.Struct, frozen=True):
@@ -32,7 +32,10 @@ class Figures(msgspec.Struct, frozen=True):
 
 def pack_figures(rows: Rows) -> bytes:
     """The same bytes of all rows are put together. Most are zero or alike, so about a third remains."""
-    return zlib.compress(np.minimum(rows, FLOAT_MAX).astype("<f8").view(np.uint8).T.tobytes(), 1)
+    planes = np.empty((_ROW_BYTES, len(rows)), np.uint8)
+    for few in (slice(at, at + _ROWS_IN_CACHE) for at in range(0, len(rows), _ROWS_IN_CACHE)):
+        planes[:, few] = np.minimum(rows[few], FLOAT_MAX).astype("<f8").view(np.uint8).T
+    return deflate(planes.ravel().data)
 
 
 def unpack_figures(data: bytes, count: int) -> Rows:
