@@ -133,7 +133,7 @@ def status(outcome="held", left=False, **save):
 
 def view(session=7, outcome="held", fenced=""):
     snapshots = [api.SnapshotStatus(ATTEMPT, 1, outcome)]
-    return api.LaunchView(session, 1, True, fenced, None, api.NodeSet({}, 0), [], 0, [], [], False, snapshots)
+    return api.LaunchView(session, 1, True, fenced, None, api.NodeSet({}, 0), [], 0, [], False, snapshots)
 
 
 @pytest.mark.parametrize(
