@@ -22,7 +22,7 @@ HOSTS = "old-0", "old-1", "new-0", "new-1"
 RANKS = 2
 """On each host."""
 _NO_LIMIT = 1 << 50
-_USUAL = {"way": "snapshot", "steps": 6, "is_untouched": False, "dies_at": 0, "growth_bytes": 0}
+_USUAL = {"way": "snapshot", "steps": 6, "is_untouched": False, "dies_at": 0, "growth_bytes": 0, "commit_every": 1200}
 
 
 class Site(NamedTuple):

@@ -98,14 +98,16 @@ def with_shardline(state: dict[str, Any], weights: list[torch.Tensor]) -> None:
 
     def wait() -> None:
         ckpt.wait_staged()
-        with contextlib.suppress(TimeoutError):
-            while saves:
-                say(outcome=saves[0].wait(0).status, of=saves.pop(0).step)
+        for save in saves.copy():
+            with contextlib.suppress(TimeoutError):
+                say(outcome=save.wait(0).status, of=save.step)
+                saves.remove(save)
 
     saves: list[Any] = []
     torch.distributed.barrier()
     began = time.monotonic()
-    with Checkpointer(settings["store"], "run", mirror=settings.get("mirror", True)) as ckpt:
+    options = {"commit_every": settings["commit_every"], "mirror": settings.get("mirror", True)}
+    with Checkpointer(settings["store"], "run", **options) as ckpt:
         joining = time.monotonic() - began
         await_the_limit(sum(each.nbytes for each in weights) * settings["is_untouched"])
         torch.distributed.barrier()

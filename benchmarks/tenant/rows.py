@@ -41,6 +41,15 @@ def memory(site: Site) -> Iterator[Figures]:
         site = _with_new_run(site)
 
 
+def arenas(site: Site) -> Iterator[Figures]:
+    """Three arenas against two and one, through two commits: what is skipped meanwhile."""
+    for free, disk in (8, ""), (4.4, ""), (4.4, "SHARDLINE_SPILL_DIR"), (1.2, "SHARDLINE_SPILL_DIR"):
+        with job(site, free, disk=disk, steps=26, commit_every=10 * site.step_seconds) as running:
+            running.until(lambda: running.slowest("stall")[25:])
+            yield {"free": free, "has_disk": bool(disk)} | _of_snapshots(running)
+        site = _with_new_run(site)
+
+
 def dcp(site: Site) -> Iterator[Figures]:
     """DCP's `async_save` into a folder, whenever its last save has ended."""
     for free in 8, 1.2, 0.4:
@@ -135,8 +144,9 @@ def restart(steps: list[int], resumed: list[dict[str, Any]]) -> Figures:
 
 def _of_snapshots(running: Job) -> Figures:
     outcomes = {each["of"]: each["outcome"] for each in running.said("outcome") if each["rank"] == 0}
+    staged = {step for step, outcome in outcomes.items() if outcome != "skipped"}
     stalls = enumerate(running.slowest("stall"), 1)
-    later = [seconds for step, seconds in stalls if step >= _SETTLED_STEP and outcomes.get(step) != "skipped"]
+    later = [seconds for step, seconds in stalls if step >= _SETTLED_STEP and step in staged]
     figures = {"stall_seconds": median(later), "worst_stall_seconds": max(later)} if later else {}
     return figures | Counter(outcomes.values()) | _of_memory(running)
 
@@ -150,5 +160,5 @@ def _with_new_run(site: Site) -> Site:
 
 
 ROWS: dict[str, Callable[[Site], Iterator[Figures]]] = {
-    each.__name__: each for each in (plain, memory, dcp, crash, notice, killed, evicted, little, kills, writes)
+    each.__name__: each for each in (plain, memory, arenas, dcp, crash, notice, killed, evicted, little, kills, writes)
 }

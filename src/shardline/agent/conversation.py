@@ -51,6 +51,7 @@ class Conversation:
                     message.copied = message.copied and (message.copied[0] + shift, message.copied[1] + shift)
                 try:
                     arena, trouble = self._map(memory), None
+                    arena.is_on_disk = message.digest is not None
                 except Exception as error:
                     arena, trouble = None, error
                 self._allowances.note_taken(worker.member, message.taken)

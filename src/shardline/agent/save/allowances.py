@@ -18,9 +18,14 @@ from shardline.plan.footing import Footing, choose_footing
 from shardline.protocol.agent_api import Allowance
 from shardline.protocol.coordinator_api import LaunchMember
 from shardline.rpc.host_channel import SharedMemory
+from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
+
+_GROWTH_BYTES_A_SECOND = 16e9
+"""About how fast a host's ranks can take fresh pages."""
+_REVIEW_SECONDS_MIN, _REVIEW_SECONDS_MAX = 0.01, 1.0
 
 
 @dataclass
@@ -45,12 +50,13 @@ class Allowances:
         """It never rises, since a trainer that has needed the memory once may need it again at any moment."""
         self._measured_for = 0, 0
         """The share, and the bytes that other launches had."""
+        self._last_on_disk = -math.inf
         self._background = TaskScope()
         self._making_room: asyncio.Task[str] | None = None
 
     @property
     def taken(self) -> int:
-        return sum(each.taken for each in self._writers()) + self._mirror_bytes()
+        return sum(each.taken for each in self._writers() if not each.member.left) + self._mirror_bytes()
 
     def add(self, member: LaunchMember, channel: WorkerChannel) -> None:
         if not member.read_only:
@@ -71,6 +77,12 @@ class Allowances:
     def note_shortage(self) -> None:
         """A worker has found less memory than it was allowed. Its limit need not be this agent's."""
         self._fall_to(self.taken)
+
+    def note_snapshot_on_disk(self) -> None:
+        disk, self._last_on_disk = self._room.disk, clock.now()
+        disk.wear.add(self._share(), disk.drive_bytes)
+        disk.begin(disk.wear.store)
+        self._decide()
 
     def is_settled(self, sizes: Mapping[int, int], is_snapshot: bool) -> bool:
         """Hear what the ranks have staged. A snapshot must wait while dead jobs make room for a better footing."""
@@ -98,19 +110,35 @@ class Allowances:
         file, free = await self._room.disk.nameless_file(self._room.folders.spill)
         return obstacle, file if size <= free else None
 
-    def review(self) -> None:
-        """Give memory back if the trainer has grown into the slack."""
-        with contextlib.suppress(OSError):  # There is no descriptor to look with.
-            if self._share() and (taken := self.taken) and memory.is_short(taken):
-                self._fall_to(self._measure())
+    async def keep_reviewing(self) -> None:
+        while True:
+            seconds = _REVIEW_SECONDS_MAX
+            with contextlib.suppress(OSError):  # There is no descriptor to look with.
+                seconds = min(max(self.review() / _GROWTH_BYTES_A_SECOND, _REVIEW_SECONDS_MIN), seconds)
+            await asyncio.sleep(seconds)
+
+    def review(self) -> float:
+        """Give memory back if the trainer has grown. Return by how much it may grow before the next look."""
+        footing, share, taken = self.footing, self._share(), self.taken
+        if not footing.is_in_memory:
+            self._decide()  # Snapshots may have waited for the budget of writes.
+        if not (share and taken):
+            return math.inf
+        to_come = footing.mirrors * share - self._mirror_bytes()  # It is negative while mirrors wait for the disk.
+        if (margin := memory.margin(taken)) < 0:
+            self._fall_to(self._measure() + min(to_come, 0))
+        elif margin < to_come + (share / 2 if footing.arenas == ARENAS else 0):  # The third gains little.
+            self._fall_to((footing.arenas + footing.mirrors) * share - 1)
+        return margin
 
     async def close(self) -> None:
         await self._background.close()
 
     def _fall_to(self, ceiling: float) -> None:
         if ceiling < self._ceiling:
-            self._ceiling, self._memory = ceiling, self._memory or ceiling
-            self._background.spawn(self._make_room()).add_done_callback(lambda _: self._decide())
+            before, self._ceiling, self._memory = self._choose(), ceiling, self._memory or ceiling
+            if self._choose() != before:
+                self._background.spawn(self._make_room()).add_done_callback(lambda _: self._decide())
             if self._choose().arenas:  # otherwise it takes the disk to tell
                 self._decide()
 
@@ -139,7 +167,9 @@ class Allowances:
             self._on_change()
         for rank in self._writers():
             part = share / len(self._writers()) if rank.size is None else rank.size
-            self._tell(rank, Allowance(footing, for_arenas * max(part, 1) / share))
+            # Without a snapshot nothing is committed, so the budget of writes stops them only for so long.
+            waits = self._room.disk.wear.is_spent and clock.now() < self._last_on_disk + rank.member.commit_every
+            self._tell(rank, Allowance(footing, for_arenas * max(part, 1) / share, footing.is_in_memory or not waits))
 
     def _choose(self) -> Footing:
         writers = self._writers()
@@ -163,4 +193,4 @@ class Allowances:
         return sum(known) * len(self._writers()) // max(len(known), 1)
 
     def _writers(self) -> list[_Rank]:
-        return [each for each in self._ranks.values() if each.member.epoch and not each.member.left]
+        return [each for each in self._ranks.values() if each.member.epoch]

@@ -46,6 +46,8 @@ class Disk:
         """`folder` takes the parts of running jobs. If it `is_local`, it also takes those that fit in memory."""
         self.folder, self.is_local = folder, is_local
         self.wear = Wear(folder)
+        self.drive_bytes = 0
+        """The size of the drive on which a nameless file was last made."""
         self.buffers = Buffers(_WRITES_AT_ONCE // 2, DISK_PIECE_BYTES)
         """For mirrors, on their way from a link to the disk."""
         self._unawaited: set[asyncio.Future[None]] = set()
@@ -83,6 +85,7 @@ class Disk:
         def create(folder: HostFolder) -> tuple[SharedMemory | None, int]:
             path, file = folder.new_file("arena-")
             path.unlink()
+            self.drive_bytes = shutil.disk_usage(folder.path).total
             return (None, 0) if _is_in_memory(file.fd) else (file, folder.free_bytes())
 
         with contextlib.suppress(OSError):

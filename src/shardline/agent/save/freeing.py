@@ -48,7 +48,7 @@ class AgentArena(Arena):
         if _thread is None or not hasattr(self, "view"):
             return SharedMemory.__del__(self)
         parcel = [Arena.__new__(Arena)]
-        _sizes[id(parcel)] = len(self.view)
+        _sizes[id(parcel)] = 0 if self.is_on_disk else len(self.view)
         parcel[0].__dict__, self.__dict__ = self.__dict__, {}
         return _dropped.put(parcel)
 

@@ -21,9 +21,9 @@ def room_with_slack(taken: int, folder: HostFolder | None) -> float:
     return min((room(None) + ours) * (1 - _SLACK), room(folder) + ours)
 
 
-def is_short(taken: int) -> bool:
-    """Whether something has used up half of the slack that a launch with so much has left."""
-    return available_bytes() + freeing.pending_bytes() < (RESERVE_BYTES + taken * _SLACK) / 2
+def margin(taken: int) -> float:
+    """What is free beyond half of the slack that a launch with so much has left."""
+    return available_bytes() + freeing.pending_bytes() - (RESERVE_BYTES + taken * _SLACK) / 2
 
 
 def require_room_for_mirror(size: int, folder: HostFolder | None) -> None:

@@ -67,7 +67,7 @@ class Mover:
         if footing.arenas < ARENAS:
             use |= DiskUse.CROWDED
         if footing.arenas < 2 or (is_mirrored and not footing.mirrors):
-            use |= DiskUse.NEEDED | (0 if footing.has_disk else DiskUse.SPENT)
+            use |= DiskUse.NEEDED | (0 if footing.has_disk else DiskUse.SPENT | DiskUse.LACKING)
         if use & (DiskUse.NEEDED | DiskUse.DUE) and self._disk.wear.is_spent and not part.is_chosen:
             use |= DiskUse.SPENT
         return use

@@ -30,6 +30,7 @@ from shardline.runtime.tasks import in_thread, maybe_in_thread, run_all
 
 TAKEN = "A worker has written to the arena of this snapshot."
 _SECTIONS_AT_ONCE = 8
+_FETCHED_BYTES = 2048 * KIB
 _GATHERED_BYTES = 32 * KIB
 """Copying fewer bytes than this costs less than sending them from where they are."""
 
@@ -101,14 +102,19 @@ class InMemory:
 
 
 class InFiles(InMemory):
-    """A part's bytes in arenas that are files on the disk. Their mappings would thrash a small cache."""
+    """A part's bytes in arenas that are files on the disk. They are used in the page cache, which the kernel can drop.
+
+    They are read into it first. A fault would read far ahead and thrash a small cache, and a bad sector raise a signal.
+    """
 
     async def read(self, address: int, size: int) -> Scattered:
-        return Scattered.of(await self.read_bytes(address, size))
+        def fetch() -> None:
+            scratch = memoryview(bytearray(min(size, _FETCHED_BYTES)))
+            for start in range(address, address + size, _FETCHED_BYTES):
+                self.copy_to(scratch, start, min(_FETCHED_BYTES, address + size - start))
 
-    async def read_bytes(self, address: int, size: int) -> memoryview:
-        await in_thread(self.copy_to, buffer := for_a_disk(size)[:size], address, size)
-        return buffer
+        await in_thread(fetch)
+        return await super().read(address, size)
 
     def copy_to(self, buffer: memoryview, address: int, size: int) -> None:
         try:
@@ -189,9 +195,11 @@ class SealedPart:
 
     async def views(self, address: int, size: int) -> list[memoryview]:
         """Return these bytes for a socket."""
-        if isinstance(self.content, InFiles | OnDisk | Lost):
-            return [await self.content.read_bytes(address, size)]
-        return self.content.views(address, size)
+        if not isinstance(content := self.content, InMemory):
+            return [await content.read_bytes(address, size)]
+        if isinstance(content, InFiles):
+            await content.read(address, size)
+        return content.views(address, size)
 
     async def take_checksums(self) -> NDArray[np.uint64]:
         sections = map(self._checksum_section, range(0, self.seal.size, SECTION_BYTES))
@@ -220,11 +228,15 @@ def require_not_overwritten(part: SealedPart) -> None:
 
 
 async def require_digest(arena: Arena, digest: int) -> None:
-    found, content = 0, InFiles.end_to_end(arena, arena.capacity)
-    for start in range(0, content.size, SECTION_BYTES):
-        data = await content.read_bytes(start, min(SECTION_BYTES, content.size - start))
-        found += await in_thread(hash_of, np.asarray(data), start)
-        del data
+    def hash_all() -> int:
+        found, scratch = 0, np.empty(_FETCHED_BYTES, np.uint8)
+        for start in range(0, content.size, _FETCHED_BYTES):
+            content.copy_to(scratch.data, start, size := min(_FETCHED_BYTES, content.size - start))
+            found += hash_of(scratch[:size], start)
+        return found
+
+    content = InFiles.end_to_end(arena, arena.capacity)
+    found = await in_thread(hash_all)
     if found % 2**64 != digest:
         raise CopyLostError("Its arena on the host's disk is damaged.")
 

@@ -16,14 +16,17 @@ from shardline.protocol.coordinator_api import DiskUse
 class Writing:
     def __init__(self, membership: Membership) -> None:
         self.attempt: Attempt | None = None
-        self.is_needed = self.is_crowded = False
+        self.use: int | None = None
+        """See `LaunchView.disk_use`."""
+        self.is_crowded = False
         """Whether some host has said so of the newest snapshot. See `DiskUse`."""
         self._membership = membership
 
     def advance(self, snapshots: Sequence[LeaderSave], now: float) -> None:
         """Call this before the snapshots get their outcomes."""
         for snapshot in snapshots:
-            self.is_needed, self.is_crowded = snapshot.needs_disk, bool(snapshot.barrier.disk_use & DiskUse.CROWDED)
+            self.use = snapshot.barrier.disk_use & int(DiskUse.NEEDED | DiskUse.LACKING)
+            self.is_crowded = bool(snapshot.barrier.disk_use & DiskUse.CROWDED)
             snapshot.is_on_disk = snapshot.is_on_disk or _is_complete_on_disk(snapshot)
         current = next((each for each in snapshots if each.attempt == self.attempt), None)
         if current and current.is_sound:

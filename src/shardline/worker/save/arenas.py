@@ -51,6 +51,8 @@ class ArenaFiles:
         self.slots = weakref.WeakSet["ArenaSlot"]()
         self.on_disk: SharedMemory | None = None
         """With this, the next arena is made on the disk."""
+        self.has_made_one = False
+        """From then on the agent may have taken its buffers, so that less is free."""
         self.blanks = deque[SharedMemory]()
         """Those in the agent's memory folder."""
         self._bytes_max = 0.0
@@ -247,6 +249,11 @@ class ArenaSlot:
 def _allocate(size: int, rank: int, files: ArenaFiles) -> Arena:
     file, files.on_disk = files.on_disk, None
     allowed = files.allowance.bytes_max - sum(each.size_in_memory for each in list(files.slots))
+    if file and not files.has_made_one and (available := available_bytes()) < RESERVE_BYTES:
+        raise StagingError(
+            f"Rank {rank} finds only {max(available, 0) / MIB:,.0f} MiB of memory, and to save from the disk takes "
+            f"{RESERVE_BYTES // MIB}. Give the job more memory."
+        )
     if not file:
         if size - _SPARE_BYTES > max(allowed, 0):
             raise NotAllowedError(
@@ -255,9 +262,11 @@ def _allocate(size: int, rank: int, files: ArenaFiles) -> Arena:
             )
         _require_room(size, 0, rank)
     try:
-        return DiskArena(file, size) if file else files.new_arena(size)
+        arena = DiskArena(file, size) if file else files.new_arena(size)
     except OSError as error:
         raise StagingError(f"{_describe_need(size, rank)}, and cannot get that memory: {error.strerror}.") from error
+    files.has_made_one = True
+    return arena
 
 
 def _require_room(size: int, touched: int, rank: int) -> float:

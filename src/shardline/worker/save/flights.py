@@ -97,7 +97,7 @@ class Flights:
         """The steps of the commits that are still in their slots, by slot and oldest first."""
         self._successor: Successor | None = None
         self._takes_no_more = False
-        self._arenas_max = ARENAS
+        self._arenas_max, self._takes_snapshots = ARENAS, True
 
     def all(self) -> list[Flight]:
         return self._flights
@@ -107,7 +107,7 @@ class Flights:
 
     def allow(self, allowance: Allowance) -> None:
         self._arenas.allow(allowance)
-        self._arenas_max = allowance.footing.arenas
+        self._arenas_max, self._takes_snapshots = allowance.footing.arenas, allowance.takes_snapshots
         self._shed(self._arenas_max)
 
     def undecided(self) -> list[Flight]:
@@ -132,6 +132,8 @@ class Flights:
         saving = next((each for each in self._flights if not each.attempt.is_snapshot), None)
         if saving and not flight.attempt.is_snapshot:
             return f"the save of step {saving.attempt.step} was still in flight."
+        if flight.attempt.is_snapshot and not self._takes_snapshots:
+            return "the state fits only on the host's disk, and that has had the writes of SHARDLINE_DISK_WRITES."
         if not self.has_room():
             self._keeps_room_for_saves |= not flight.attempt.is_snapshot
             steps = ", ".join(str(each.attempt.step) for each in self._in_arenas())

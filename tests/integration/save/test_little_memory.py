@@ -1,0 +1,95 @@
+"""Two hosts under real limits: a job does what its memory allows, and the kernel kills none of its processes."""
+
+import contextlib
+import json
+import os
+import secrets
+import subprocess
+import sys
+
+import pytest
+from cgroups import memory_group
+from harness import eventually
+
+from shardline.limits import MIB
+
+SHARE = 256 * MIB
+WORKER = """
+import json, sys, time, numpy as np
+from shardline import Checkpointer, Shard
+
+store, launch, rank, way, count, growth = *sys.argv[1:3], int(sys.argv[3]), sys.argv[4], *map(int, sys.argv[5:])
+data, said, grown = np.empty(count, np.int32), [], []
+if way != "restore":
+    data[:] = 0
+state = {"w": Shard(data, (4 * count,), (rank * count,))}
+with Checkpointer(store, "run", rank=rank, world_size=4, launch=launch, host=f"{launch}-{rank // 2}") as ckpt:
+    print(flush=True), input()
+    last = ckpt.restore(state) or 0
+    assert data.min() == data.max() == last
+    for step in range(last + 1, last + 5 * (way != "restore")):
+        for _ in range(40 * (step == 3) * bool(growth)):
+            grown.append(np.ones(growth // 40, np.uint8)), time.sleep(0.05)
+        data[:] = step
+        call = ckpt.save if way == "save" else ckpt.snapshot
+        said.append(call(step, state, overlap=way == "overlap").wait(100).status)
+    data[:] = last + 5
+    ckpt.commit(last + 5, state)
+print(json.dumps([last, said]))
+"""
+
+
+def run_job(folder, way, free, share=SHARE, groups=2, growth=0, **variables):
+    """`free` and `growth` are in shares. Return the step that was restored, the outcomes, and rank 0's log."""
+    settings = {"SHARDLINE_ADDRESS": "lo", "OPENBLAS_NUM_THREADS": "1", "SHARDLINE_SPILL_DIR": str(folder)}
+    options = {"env": os.environ | settings | variables, "text": True, "stdin": -1, "stdout": -1, "stderr": -1}
+    start = [sys.executable, "-c", WORKER, folder / "store", secrets.token_hex(4)]
+    with contextlib.ExitStack() as stack:
+        limits = [stack.enter_context(memory_group(1 << 40)) for _ in range(groups)]
+        words = way, share // 8, int(growth * share / 2)
+        workers = [subprocess.Popen(limits[n // 2 % groups].wrap(*start, n, *words), **options) for n in range(4)]
+        assert all(each.stdout.readline() for each in workers), [each.communicate() for each in workers]
+        for each in limits:
+            each.limit(each.used + int((free + (way == "restore")) * share * 2 / groups))
+        for each in workers:
+            print(file=each.stdin, flush=True)
+        eventually(lambda: any(each.kills for each in limits) or None not in [each.poll() for each in workers], 300)
+        assert not any(each.kills for each in limits), [each.poll() for each in workers]
+        outputs = [each.communicate() for each in workers]
+        assert [each.returncode for each in workers] == [0] * 4, outputs
+        return *json.loads(outputs[0][0]), outputs[0][1]
+
+
+@pytest.mark.parametrize(
+    ("way", "free", "variables", "outcome", "line"),
+    [
+        ("snapshot", 4.7, {"SHARDLINE_SPILL_DIR": "/dev/shm"}, "held", ""),
+        ("overlap", 1.6, {}, "held", "so it uses its disk"),
+        ("snapshot", 1.6, {"SHARDLINE_SPILL_DIR": "/dev/shm"}, "staged", "no room to hold"),
+        ("overlap", 0.4, {}, "held", "so it uses its disk"),
+        ("save", 0.4, {}, "committed", ""),
+    ],
+)
+def test_protection_falls_by_steps_and_the_log_says_so_once(tmp_path, way, free, variables, outcome, line):
+    _, outcomes, log = run_job(tmp_path, way, free, **variables)
+    assert outcomes == [outcome] * 4
+    assert log.count("Some host") == bool(line) and line in log
+    assert run_job(tmp_path, "restore", free, **variables)[0] == 5
+
+
+def test_a_budget_counts_however_much_is_free(tmp_path):
+    _, outcomes, log = run_job(tmp_path, "snapshot", 100, 8 * MIB, SHARDLINE_MEMORY_BUDGET="10MiB")
+    assert outcomes == ["held"] * 4 and "so it uses its disk" in log
+
+
+def test_with_no_writes_left_a_state_that_fits_only_on_the_disk_skips_snapshots(tmp_path):
+    variables = {"SHARDLINE_MEMORY_BUDGET": "1MB", "SHARDLINE_DISK_WRITES": "0"}
+    assert run_job(tmp_path, "snapshot", 100, 8 * MIB, **variables)[1] == ["staged", *["skipped"] * 3]
+
+
+def test_a_trainer_that_grows_gets_memory_back(tmp_path):
+    assert "failed" not in run_job(tmp_path, "snapshot", 7, growth=3)[1]
+
+
+def test_two_agents_under_one_limit_do_not_both_take_it(tmp_path):
+    assert "failed" not in run_job(tmp_path, "snapshot", 3.6, groups=1)[1]
