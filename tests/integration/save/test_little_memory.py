@@ -66,8 +66,8 @@ def run_job(folder, way, free, share=SHARE, groups=2, growth=0, **variables):
         ("snapshot", 4.7, {"SHARDLINE_SPILL_DIR": "/dev/shm"}, "held", ""),
         ("overlap", 1.6, {}, "held", "so it uses its disk"),
         ("snapshot", 1.6, {"SHARDLINE_SPILL_DIR": "/dev/shm"}, "staged", "no room to hold"),
-        ("overlap", 0.4, {}, "held", "so it uses its disk"),
-        ("save", 0.4, {}, "committed", ""),
+        ("overlap", 0.6, {}, "held", "so it uses its disk"),
+        ("save", 0.6, {}, "committed", ""),
     ],
 )
 def test_protection_falls_by_steps_and_the_log_says_so_once(tmp_path, way, free, variables, outcome, line):
@@ -85,6 +85,11 @@ def test_a_budget_counts_however_much_is_free(tmp_path):
 def test_with_no_writes_left_a_state_that_fits_only_on_the_disk_skips_snapshots(tmp_path):
     variables = {"SHARDLINE_MEMORY_BUDGET": "1MB", "SHARDLINE_DISK_WRITES": "0"}
     assert run_job(tmp_path, "snapshot", 100, 8 * MIB, **variables)[1] == ["staged", *["skipped"] * 3]
+
+
+def test_with_too_little_even_for_buffers_a_save_is_refused(tmp_path):
+    with pytest.raises(AssertionError, match="to save from the disk takes"):
+        run_job(tmp_path, "save", 0.25)
 
 
 def test_a_trainer_that_grows_gets_memory_back(tmp_path):

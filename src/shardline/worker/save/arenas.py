@@ -27,6 +27,8 @@ _PAGE_TABLES = 16 / 512
 """The agent maps the arenas of up to 16 ranks, and pays for that only as it reads them."""
 _SHARES = 128
 """A rank takes at most 1/128 of the free memory before it checks again, since other ranks count on it too."""
+_FREE_FOR_THE_DISK = 90 * MIB
+"""For the agent's buffers, and a section in the page cache. With 80 MiB, jobs were killed."""
 
 _page_locked: weakref.WeakSet[Arena] = weakref.WeakSet()
 
@@ -249,10 +251,10 @@ class ArenaSlot:
 def _allocate(size: int, rank: int, files: ArenaFiles) -> Arena:
     file, files.on_disk = files.on_disk, None
     allowed = files.allowance.bytes_max - sum(each.size_in_memory for each in list(files.slots))
-    if file and not files.has_made_one and (available := available_bytes()) < RESERVE_BYTES:
+    if file and not files.has_made_one and (available := available_bytes()) < _FREE_FOR_THE_DISK:
         raise StagingError(
             f"Rank {rank} finds only {max(available, 0) / MIB:,.0f} MiB of memory, and to save from the disk takes "
-            f"{RESERVE_BYTES // MIB}. Give the job more memory."
+            f"{_FREE_FOR_THE_DISK // MIB}. Give the job more memory."
         )
     if not file:
         if size - _SPARE_BYTES > max(allowed, 0):
