@@ -9,6 +9,7 @@ import errno
 import mmap
 import os
 import struct
+import time
 from collections.abc import Iterator
 
 import numpy as np
@@ -52,17 +53,17 @@ class DiskArena(Arena):
         self.digest = 0
 
     def copy(self, parts: Copies, deadline: float) -> bool:
-        with self.writing():
+        with self.writing(deadline):
             return parts.run(deadline) and self._add(parts.moved(np.array(0), -self.pointer), deadline)
 
     def read_back(self, deadline: float) -> bool:
         """Take the digest from the file itself, if some of its bytes have no source in the host's memory."""
         self.digest = 0
-        with self.writing():
+        with self.writing(deadline):
             return self._add(Copies(np.array([[self.pointer, 0, 1, self.capacity, 1, 1]])), deadline)
 
     @contextlib.contextmanager
-    def writing(self) -> Iterator[None]:
+    def writing(self, deadline: float) -> Iterator[None]:
         """Have pages written as they are filled. The kernel waits for those, but kills for ones that are only dirty."""
 
         def flush() -> None:
@@ -84,7 +85,8 @@ class DiskArena(Arena):
             errors.append(OSError(errno.EIO, os.strerror(errno.EIO)))
         finally:
             is_over.set()
-        is_flushed.wait()
+        if not is_flushed.wait(deadline - time.monotonic()):
+            raise StagingError("SHARDLINE_SPILL_DIR has not taken the state within the stall_limit.")
         if errors:
             raise StagingError(f"SHARDLINE_SPILL_DIR has failed: {errors[0].strerror}.")
 
