@@ -253,3 +253,14 @@ def test_some_step_is_complete_on_the_local_disks_at_every_moment(footing, mirro
         assert len(seen) > seen_before + 3
 
     play(script, shape_of(footing, has_local_disks=True))
+
+
+@pytest.mark.parametrize("footing", [MIRRORS_ON_DISK, ONE_ARENA])
+def test_a_held_snapshot_frees_the_last_before_any_rank_hears_of_it(footing: Footing) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, snapshots(4))
+        for step in range(1, 5):
+            await outcomes(job, step)
+            assert [each.step for each in launches_on(cluster, "host0")[0].saves.own] == [step]
+
+    play(script, shape_of(footing))

@@ -11,7 +11,6 @@ import fcntl
 import math
 import os
 import shutil
-import threading
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -29,6 +28,7 @@ from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
 from shardline.runtime.buffers import Buffers, for_a_disk
 from shardline.runtime.files import sync_directory
+from shardline.runtime.memory import lanes
 from shardline.runtime.tasks import run_all
 from shardline.runtime.threads import ThreadPool
 
@@ -38,7 +38,6 @@ DISK_PIECE_BYTES = 4 * MIB
 _WRITES_AT_ONCE = 8
 
 _threads = ThreadPool(_WRITES_AT_ONCE)
-_of_thread = threading.local()
 
 
 class Disk:
@@ -142,15 +141,17 @@ class DiskCopy:
         await self._disk.call(self._write, address, buffer[: round_up(size)])
 
     async def fill(self, source: InMemory) -> None:
-        def write(address: int) -> None:
-            if not hasattr(_of_thread, "buffer"):
-                _of_thread.buffer = for_a_disk(DISK_PIECE_BYTES)
-            source.copy_to(_of_thread.buffer, address, size := min(DISK_PIECE_BYTES, source.size - address))
-            self._write(address, _of_thread.buffer[: round_up(size)])
+        def write(address: int, buffer: memoryview) -> None:
+            source.copy_to(buffer, address, size := min(DISK_PIECE_BYTES, source.size - address))
+            self._write(address, buffer[: round_up(size)])
 
-        await run_all(
-            (self._disk.call(write, each) for each in range(0, source.size, DISK_PIECE_BYTES)), _WRITES_AT_ONCE
-        )
+        async def lane() -> None:
+            buffer = for_a_disk(min(DISK_PIECE_BYTES, round_up(source.size + 1)))
+            for address in addresses:
+                await self._disk.call(write, address, buffer)
+
+        addresses, count = iter(range(0, source.size, DISK_PIECE_BYTES)), lanes(_WRITES_AT_ONCE, DISK_PIECE_BYTES)
+        await run_all((lane() for _ in range(count)), count)
         if source.is_overwritten:
             raise CopyLostError(TAKEN)
 

@@ -50,7 +50,7 @@ class Writing:
             may_be_on_disk = each.barrier.disk_use & DiskUse.WRITTEN and not each.barrier.is_complete
             if each.is_on_disk or may_be_on_disk or each.attempt == self.attempt:
                 kept.append(each)
-            if each.is_on_disk and each.outcome and not each.is_being_written:  # until then its mirrors may not be there
+            if each.is_on_disk and each.outcome and not each.is_being_written:  # Its mirrors come last.
                 break
         return kept
 
