@@ -15,6 +15,7 @@ from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
+from random import Random
 from typing import Annotated
 
 import numpy as np
@@ -106,7 +107,7 @@ def plan(workload: Workload, layout: WorkloadLayout, index: Index, host: int, ho
     with timed(figures, "host"):
         partitions = unpack_table(Partitions, homes.partitions) if homes.partitions else no_partitions()
         partitions = partitions_for(partitions, overlaps.demands, host)
-        block_fetches = plan_fetches(overlaps.demands, partitions, np.random.default_rng(0), layout.workers)
+        block_fetches = plan_fetches(overlaps.demands, partitions, Random(0), layout.workers)
         for fetches, pieces in overlaps.rounds(
             block_fetches, lambda block_fetch: block_fetch.partition != NO_PARTITION
         ):

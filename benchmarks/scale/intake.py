@@ -12,6 +12,7 @@ import operator
 from collections import defaultdict
 from dataclasses import replace
 from functools import partial
+from random import Random
 
 import numpy as np
 import typer
@@ -58,7 +59,7 @@ def fetched_by(index: Index, readers: int, owners: Partitions, host: int, worker
     """Leave out what the host owns itself."""
     overlaps = overlaps_of(index, workers)
     own = partitions_for(owners, overlaps.demands, host)
-    planned = plan_fetches(overlaps.demands, own, np.random.default_rng(host), readers)
+    planned = plan_fetches(overlaps.demands, own, Random(host), readers)
     rounds = overlaps.rounds(planned, lambda fetch: fetch.partition != NO_PARTITION)
     sizes = ((each.fetch.partition, each.size) for fetches, _ in rounds for each in fetches)
     return sum(size for partition, size in sizes if partition == NO_PARTITION or own.owner[partition] != host)

@@ -84,6 +84,8 @@ SNAPSHOT_KEPT_SECONDS = 600.0
 """The least that an agent keeps a dead job's snapshot while the store refuses its key or its version."""
 assert LOST_HOST_SECONDS < SILENT_HOLDER_SECONDS < RESCUE_PATIENCE_SECONDS < SNAPSHOT_KEPT_SECONDS
 
+WARM_ANSWER_SECONDS = 0.25
+"""What a restore waits at most to hear whether a host that is lost has a warm cache."""
 PEER_KEEPALIVE_SECONDS = 0.5
 """How often an agent tells the hosts that wait for its blocks that it is alive."""
 SILENT_PEER_SECONDS_MIN = 2.0

@@ -21,7 +21,7 @@ import typer
 from shardline import Shard
 from shardline.agent.restore import cache
 from shardline.limits import BLOCK_BYTES
-from shardline.plan.restore import owners
+from shardline.plan.restore import owners, relays
 from shardline.protocol.messages import Message
 from shardline.protocol.node_api import GetRecords
 from shardline.protocol.peer_api import GetBlocks
@@ -74,6 +74,7 @@ class _Matrix(Model):
 def _partitions_of_one_block() -> Iterator[None]:
     with (
         patch.multiple(owners, PARTITION_BYTES=BLOCK_BYTES, WIDE_PARTITION_BYTES_MIN=0),
+        patch.multiple(relays, _COLUMN_BYTES_MAX=BLOCK_BYTES),
         patch.multiple(cache, PARTITION_BYTES=BLOCK_BYTES, HELD_BYTES_MAX=int(PARTITIONS_HELD * BLOCK_BYTES)),
     ):
         yield

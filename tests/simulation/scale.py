@@ -41,6 +41,7 @@ def _units(section_blocks: int) -> dict[str, float]:
         "agent.save.mirror.PIECE_BYTES": BLOCK_BYTES,
         "DISK_PIECE_BYTES": BLOCK_BYTES,
         "PARTITION_BYTES": partition,
+        "_COLUMN_BYTES_MAX": partition,
         "PARTITION_BYTES_MAX": 2 * partition + 2 * BLOCK_BYTES,
         "WIDE_PARTITION_BYTES_MIN": section,
         "HELD_BYTES_MAX": int(3.2 * partition),
@@ -61,10 +62,11 @@ def scaled_down(section_blocks: int) -> Iterator[None]:
 
 
 def as_if_large() -> contextlib.AbstractContextManager[None]:
-    """Have any job send series and tallies, store plans, divide its demands, and fetch owners and segments apart."""
+    """Have any job send series and tallies, store plans, divide its demands, relay, and fetch owners apart."""
     limits = "UNTALLIED_BYTES_MAX", "UNDIVIDED_RUNS_MAX", "ANSWERED_HOSTS_MAX", "LOCATED_SECTIONS_MAX"
-    limits += ("STORED_BYTES_MIN",)
-    return _changed(dict.fromkeys(limits, 0) | {"plan.series.ROWS_MIN": 1, "SECTIONS_PER_PAGE": 3, "FEW_READERS": 1})
+    limits += "STORED_BYTES_MIN", "RELAYING_HOSTS_MIN"
+    few = dict.fromkeys(["plan.series.ROWS_MIN", "FEW_READERS", "READERS_PER_COLUMN_MIN", "PAGES_TOGETHER"], 1)
+    return _changed(dict.fromkeys(limits, 0) | few | {"SECTIONS_PER_PAGE": 3})
 
 
 @contextlib.contextmanager

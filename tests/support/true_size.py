@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import cached_property
 from types import SimpleNamespace
 from typing import Any, NamedTuple
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -169,6 +170,6 @@ class Saved:
             return owners if kind is restore_api.Owners else self.placements
 
         context: Any = SimpleNamespace(leader=SimpleNamespace(call=call), peer_address=demand.address)
-        context.peer_server = SimpleNamespace(note_located=lambda *_: None)
+        context.peer_server = Mock()
         fetcher = BlockFetcher(context, SaveId("run", 1), overlaps, 600)
         return fetcher, asyncio.run(fetcher.plan(demand.restore, [], lambda: None))

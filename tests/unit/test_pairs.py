@@ -1,6 +1,7 @@
 """Fetches from nodes that are joined in pairs."""
 
 import asyncio
+from random import Random
 from types import SimpleNamespace
 
 import numpy as np
@@ -22,7 +23,7 @@ def fetches_of(mib: int, seed: int = 0) -> list[Fetch]:
     """For about so many MiB, in uneven runs with gaps."""
     rng = np.random.default_rng(seed)
     start, stop = (rng.integers(1, [8, 64], (mib // 2, 2)).cumsum() * BLOCK_BYTES).reshape(-1, 2).T
-    return plan_fetches(DemandedRuns(start, stop, stop - start), no_partitions(), rng)
+    return plan_fetches(DemandedRuns(start, stop, stop - start), no_partitions(), Random(seed))
 
 
 def runs_of(fetches: list[Fetch]) -> list[tuple[int, int]]:

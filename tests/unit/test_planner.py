@@ -6,6 +6,7 @@ import time
 import tracemalloc
 from collections.abc import Sequence
 from itertools import accumulate
+from random import Random
 from typing import Any
 from unittest import mock
 
@@ -78,7 +79,7 @@ def restore_in_memory(index: Index, segments: dict[int, bytes], states: Sequence
     lookup, found, _ = look_up(index, [filling.layout for filling in fillings])
     window = SharedMemory.create("test", SECTION_BYTES)
     partitions = share_out([owners.HostDemand(found.demands)] * 4) if from_peers else no_partitions()
-    rounds = list(found.rounds(plan_fetches(found.demands, partitions, np.random.default_rng(0)), lambda _: from_peers))
+    rounds = list(found.rounds(plan_fetches(found.demands, partitions, Random(0)), lambda _: from_peers))
     for number, (fetches, pieces) in enumerate(rounds):
         for filling, own in zip(fillings, lookup.by_reader(pieces), strict=True):
             filling.begin(RestorePlan(own.counts.shape[1], dump_columns(own), PlanId(0, number)), window)
@@ -191,7 +192,7 @@ def test_a_host_plans_its_workers_neighbouring_columns_as_one() -> None:
     plan = plan_save([rows_of(rank, 64, 768, 10) for rank in range(64)])
     readers = [layout_of([Box("t0", "float32", (768, 64), (0, n), (768, 1), 4)], n)[0] for n in range(8)]
     lookup, found, _ = look_up(build_index(plan.tensors, plan.chunks), readers)
-    (only,) = found.rounds(plan_fetches(found.demands, no_partitions(), np.random.default_rng(0)), lambda _: False)
+    (only,) = found.rounds(plan_fetches(found.demands, no_partitions(), Random(0)), lambda _: False)
     assert [len(only.pieces), *map(len, lookup.by_reader(only.pieces))] == [64] * 9
 
 
@@ -209,9 +210,7 @@ def test_planning_columns_from_rows_takes_no_more_memory_for_more_pieces() -> No
         tracemalloc.start()
         try:
             lookup, found, _ = look_up(index, readers)
-            rounds = found.rounds(
-                plan_fetches(found.demands, no_partitions(), np.random.default_rng(0)), lambda _: False
-            )
+            rounds = found.rounds(plan_fetches(found.demands, no_partitions(), Random(0)), lambda _: False)
             pieces = (own for each in rounds for own in lookup.by_reader(each.pieces))
             assert sum(map(len, pieces)) >= workers * writers * tensors
             return tracemalloc.get_traced_memory()[1]

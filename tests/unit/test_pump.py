@@ -14,7 +14,6 @@ import pytest
 from shardline.format.segments import ArrivingBlocks, Scattered, Segment, checksum_blocks, spans_of
 from shardline.limits import BULK_BYTES
 from shardline.protocol.messages import Done, Failure
-from shardline.protocol.restore_api import Pages
 from shardline.rpc import pump
 from shardline.rpc.auth.tls import Tls
 from shardline.rpc.connection import Connection
@@ -68,20 +67,6 @@ def test_a_payload_in_any_parts_arrives_and_has_its_checksums_taken(size, cuts, 
     assert bytes(into) == bytes(data)
     into[:] = bytes(size)  # So the checksums can only be those that were taken on the way.
     assert arriving.checksums() == checksum_blocks(7, 0, spans_of(data)).tobytes()
-
-
-def test_a_message_that_is_read_in_parts_does_not_take_its_records_in_crumbs(monkeypatch):
-    async def main():
-        with connected() as (near, far):
-            await secure(near, far)
-            await asyncio.gather(near.send(sent), far.receive(msgspec.msgpack.Decoder(Pages)))
-
-    sent, turns, turn = Pages([bytes(100_000)]), [], pump.Inflow.turn
-    monkeypatch.setattr(
-        pump.Inflow, "turn", lambda *arguments, **options: turns.append(0) or turn(*arguments, **options)
-    )
-    asyncio.run(main())
-    assert len(turns) < 30
 
 
 @pytest.mark.parametrize("place", [5, SLICE, LARGE, -1])

@@ -7,7 +7,7 @@ import numpy as np
 
 from shardline.errors import NotFoundError, ShardlineError
 from shardline.format.manifest import Root, read_tensor_pages
-from shardline.plan.boxes import PER_RANK, Boxes, Ints
+from shardline.plan.boxes import PER_RANK, Boxes, Ints, run_starts
 from shardline.plan.index import Bucketing
 from shardline.plan.layout import Layout
 from shardline.plan.restore.merged_boxes import MergedBoxes
@@ -54,13 +54,13 @@ class Lookup:
         self._merged_boxes = MergedBoxes(Boxes.concatenate(wanted), self._reader_of, bucketing.axis)
         self._wanted = WantedBoxes(self._merged_boxes.boxes, bucketing[self._merged_boxes.first_member])
         self._replicas = np.concatenate(replicas)[self._merged_boxes.first_member]
-        return np.unique(self._wanted.keys)
+        return self._wanted.keys[run_starts(self._wanted.keys)]
 
     def overlaps(self, chunk_pages: Sequence[bytes]) -> Overlaps:
         firsts = range(0, max(len(chunk_pages), 1), _PAGES_AT_ONCE)
         tables = (self._root.read_chunk_pages(chunk_pages[first : first + _PAGES_AT_ONCE]) for first in firsts)
         overlaps = Overlaps(self._wanted, self._merged_boxes.weights(), tables, self._replicas)
-        for box in np.flatnonzero(np.isin(self._merged_boxes.of_member, overlaps.unfilled_boxes)):
+        for box in np.flatnonzero(np.isin(self._merged_boxes.of_member, overlaps.unfilled_boxes, kind="table")):
             reader, row = int(self._reader_of[box]), self._row_of[box]
             layout = self._readers[reader]
             tensor, rank = layout.tensors[layout.boxes.tensor[row]], layout.boxes.rank[row]

@@ -1,17 +1,17 @@
 """What one agent can ask of another. A request says all that is needed, so any agent can replace an owner."""
 
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Annotated
 
 import msgspec
 
 from shardline.format.parsing import require
 from shardline.format.records import Natural, SaveId
-from shardline.format.segments import Address, RandomId
+from shardline.format.segments import Address, RandomId, Segment
 from shardline.limits import BLOCK_BYTES, SECTION_BYTES
 from shardline.objects.interface import PIECE_BYTES_MAX
-from shardline.plan.restore.fetches import BlockRun
+from shardline.plan.restore.fetches import BlockRun, by_section
 from shardline.protocol.census import Holding
 from shardline.protocol.coordinator_api import Fingerprints, HostSave, LaunchId, RestoreId, Seconds, SnapshotStatus
 from shardline.protocol.messages import Message
@@ -32,6 +32,8 @@ class Partition(msgspec.Struct, frozen=True, array_like=True):
     due_until: Natural = 0
     restore: RestoreId | None = None
     """Once the `Watermark` of this restore has reached `due_until`, the partition has no more readers."""
+    is_column: bool = False
+    """Its owner is a relay (plan/restore/relays.py), and must know its own plan before it loads anything."""
 
 
 class Segments(msgspec.Struct, array_like=True):
@@ -41,8 +43,16 @@ class Segments(msgspec.Struct, array_like=True):
     first_sections: list[int]
 
     def around(self, runs: Sequence[BlockRun]) -> "Segments":
-        rows = slice(self._row_of(runs[0][0]), self._row_of(runs[-1][1] - 1) + 1)
-        return Segments(self.placements[rows], self.first_sections[rows])
+        spans = (range(self._row_of(start), self._row_of(stop - 1) + 1) for start, stop in runs)
+        rows = dict.fromkeys(row for span in spans for row in span)
+        return Segments([self.placements[row] for row in rows], [self.first_sections[row] for row in rows])
+
+    def cut(self, runs: Sequence[BlockRun], out: memoryview) -> Iterator[tuple[Segment, tuple[int, ...], memoryview]]:
+        """`out` has the runs end to end. Yield each section's part of it, without what a short last block leaves."""
+        for some in by_section(runs):
+            placement, blocks = self.find(some)
+            yield placement.segment, blocks, out[: placement.segment.plain_size(blocks)]
+            out = out[len(blocks) * BLOCK_BYTES :]
 
     def placement_at(self, address: int) -> Placement:
         return self.placements[self._row_of(address)]
@@ -70,7 +80,7 @@ class GetBlocks(Message):
     """At least the segments that contain the wanted blocks. An owner takes their holders only from the leader."""
     partition: Partition
     wanted: RunList
-    """The runs of the partition to send. They are in one section, unless there are `strips`."""
+    """The runs of the partition to send."""
     portion: float
     """What fraction this request is of all that its reader asks of the partition. A reader's portions add up to 1."""
     strips: bytes | None = None

@@ -40,6 +40,7 @@ class Locate(Message):
     save: SaveId
     sections: list[tuple[Natural, Natural]]
     """Ranges, each from its first section to before its second number, and in order."""
+    is_of_a_group: bool = False
 
 
 class Placement(msgspec.Struct, array_like=True):
@@ -69,6 +70,8 @@ class Placements(Message):
     placements: list[Placement]
     first_sections: list[int] = []
     """In answer to `Locate`, where each segment begins among the save's sections."""
+    unasked: list[str] = []
+    """For a group, the warm addresses at which its combiner must find out for itself whether anybody answers."""
 
 
 class Demand(Message):

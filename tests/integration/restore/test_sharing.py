@@ -7,6 +7,7 @@ import tracemalloc
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from random import Random
 
 import numpy as np
 import pytest
@@ -56,7 +57,7 @@ def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(host
     for demands in hosts:
         wanted, mine = set().union(*map(blocks_of, demands.start, demands.stop)), partitions_for(partitions, demands)
         fetched: list[int] = []
-        for fetch in plan_fetches(demands, mine, np.random.default_rng(0)):
+        for fetch in plan_fetches(demands, mine, Random(0)):
             assert not fetch.is_wide and len(blocks_in(fetch)) <= EXTENT_BLOCKS
             if fetch.partition == NO_PARTITION:
                 read_alone += len(blocks_in(fetch))
@@ -78,7 +79,7 @@ def test_a_hot_tensor_is_served_by_all_hosts_alike() -> None:
     hosts = [wants_of_blocks((0, 2048), (4096 + host // 2 * 2560, 6656 + host // 2 * 2560)) for host in range(64)]
     partitions = share_out(list(map(HostDemand, hosts)))
     held, served = np.bincount(partitions.owner, partitions.stop - partitions.start, 64), np.zeros(64)
-    for fetch in (fetch for demands in hosts for fetch in plan_fetches(demands, partitions, np.random.default_rng(0))):
+    for fetch in (fetch for demands in hosts for fetch in plan_fetches(demands, partitions, Random(0))):
         served[partitions.owner[fetch.partition]] += size_of(fetch.runs)
     assert held.max() <= 1.3 * held.mean()
     assert served.max() <= 1.3 * served.mean()
@@ -97,7 +98,7 @@ def test_strips_are_served_by_all_hosts_alike_when_some_are_wide(hot_density: fl
     partitions = share_out([HostDemand(demands)] * hosts)
 
     served = np.zeros(hosts)
-    for fetch in plan_fetches(demands, partitions, np.random.default_rng(0)):
+    for fetch in plan_fetches(demands, partitions, Random(0)):
         fraction = density[blocks_in(fetch)].mean()
         served[partitions.owner[fetch.partition]] += len(blocks_in(fetch)) * (
             1 if fraction > STRIPS_FRACTION_MAX else fraction
@@ -112,7 +113,7 @@ def test_a_strip_of_every_block_of_5_tb_takes_few_requests_and_little_memory_to_
     tracemalloc.start()
     try:
         partitions = share_out([HostDemand(demands)] * hosts)
-        fetches = plan_fetches(demands, partitions_for(partitions, demands), np.random.default_rng(0))
+        fetches = plan_fetches(demands, partitions_for(partitions, demands), Random(0))
         assert tracemalloc.get_traced_memory()[1] < 100 * MIB
     finally:
         tracemalloc.stop()

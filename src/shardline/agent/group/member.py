@@ -76,6 +76,11 @@ class GroupMember(LeaderClient):
     def is_combining(self) -> bool:
         return bool(self._own.addresses())
 
+    @property
+    def combiner(self) -> str:
+        """Its address, if this host has a group and knows that."""
+        return self._address() if self._combiner == _ITSELF else self._combiner or ""
+
     def succeed(self, earlier: "GroupMember") -> None:
         """A restart on the same hosts then costs the coordinator a connection for each group, and not for each host."""
         if earlier.has_group():

@@ -12,7 +12,7 @@ from shardline.agent.restore.intake import LOOK_SECONDS, Intake
 from shardline.agent.restore.peer_server import checksum_of, verify
 from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.records import SaveId
-from shardline.format.segments import ArrivingBlocks
+from shardline.format.segments import ArrivingBlocks, Scattered
 from shardline.format.tables import pack_table
 from shardline.limits import CONTROL_SECONDS, LOST_HOST_SECONDS, SILENT_PEER_SECONDS_MIN, TRANSFER_SECONDS
 from shardline.native.library import OnArrival
@@ -133,13 +133,13 @@ class PeerClient:
         self, owner: str, request: GetBlocks, planned: PlannedFetch, out: memoryview, others: Sequence[str]
     ) -> None:
         if planned.strips is None:
-            placement, blocks = request.segments.find(request.wanted)
-            data = out[: placement.segment.plain_size(blocks)]
-            arriving = ArrivingBlocks(placement.segment, blocks, data)
-            verify(arriving, await self._ask(owner, request, data, others, arriving.advance))
+            parts = list(request.segments.cut(request.wanted, out))
+            arriving, into = [ArrivingBlocks(*each) for each in parts], Scattered.of(*(data for *_, data in parts))
+            checksums = await self._ask(owner, request, into, others, arriving[0].advance if len(parts) == 1 else None)
+            await maybe_in_thread(into.size * (len(parts) > 1), verify, arriving, checksums)
         else:
             request.strips = request.strips or pack_table(planned.strips)
-            checksum = await self._ask(owner, request, out[: planned.size], others)
+            checksum = await self._ask(owner, request, Scattered.of(out[: planned.size]), others)
             if checksum != await maybe_in_thread(planned.size, checksum_of, request, out[: planned.size]):
                 raise DataLossError("its strips fail their checksum")
 
@@ -155,7 +155,7 @@ class PeerClient:
         self,
         owner: str,
         request: GetBlocks,
-        into: memoryview,
+        into: Scattered,
         others: Sequence[str],
         on_arrival: OnArrival | None = None,
     ) -> bytes:
@@ -180,7 +180,7 @@ class PeerClient:
                 )
             return None
 
-        async with self._intake.taking(owner, len(into)) as transfer:
+        async with self._intake.taking(owner, into.size) as transfer:
             if owner in self._shunned:
                 raise UnavailableError("it has failed meanwhile")
             call = self._context.client.call(
@@ -195,7 +195,7 @@ class PeerClient:
             )
             served = await self._watch.over(call, trouble)
         self._last_duration[owner] = clock.now() - transfer.began
-        self._context.traffic.bytes_in += len(into)
+        self._context.traffic.bytes_in += into.size
         return served.checksums
 
     def _seconds_to_beat(self, other: str) -> float:

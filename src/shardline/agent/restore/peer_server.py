@@ -3,13 +3,14 @@
 import asyncio
 import contextlib
 from bisect import bisect_right
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import pairwise
 
 import numpy as np
 
 from shardline.agent.restore.cache import KEEP_SECONDS, CachedPartition, LoadedExtent, PartitionCache
+from shardline.agent.restore.column import Column
 from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import DataLossError, NotFoundError, ShardlineError, UnavailableError
 from shardline.format.parsing import require
@@ -61,6 +62,7 @@ class PeerServer:
         self._leader, self._client = leader, leader.client
         self.last_restore: tuple[RestoreId, LeaderClient] | None = None
         """With its launch's way to the leader. Otherwise every owner of a large restore would connect to that."""
+        self.column = Column(self._client, traffic)
         self._reader = reader
         self._warm_cache = warm_cache
         self._traffic = traffic
@@ -190,10 +192,7 @@ class PeerServer:
 
     async def _answer(self, request: GetBlocks, parts: _Parts, checksums: bytes) -> tuple[bytes, list[memoryview]]:
         if request.strips is None:
-            payload = [part for _, part in parts]
-            start, stop = request.wanted[-1]
-            placement, blocks = request.segments.find([(stop - BLOCK_BYTES, stop)])  # the last block may be short
-            payload[-1] = payload[-1][: stop - start - BLOCK_BYTES + placement.segment.plain_size(blocks)]
+            payload = [data for start, part in parts for data in _without_padding(request.segments, start, part)]
         else:
             async with self._cutting:
                 packed, checksums = await maybe_in_thread(size_of(request.wanted) // 8, _cut, request, parts)
@@ -300,10 +299,14 @@ class PeerServer:
 
     async def _load(self, cached: CachedPartition, runs: tuple[BlockRun, ...], segments: Segments) -> LoadedExtent:
         (placement, blocks), place = segments.find(runs), cached.place_of(runs[0][0])
-        async with self._loading:
-            out = cached.data[place:][: placement.segment.plain_size(blocks)]
-            checksums = await self.read_from_holders(cached.save, segments, runs, out)
-            checksums = checksums or await self.read_from_storage(cached.save, placement, blocks, out)
+        out, checksums = cached.data[place:][: placement.segment.plain_size(blocks)], None
+        if cached.partition.is_column:  # It takes no turn at loading, for which the root may be waiting in its turn.
+            request = GetBlocks(cached.save, segments.around(runs), cached.partition, runs, 0)
+            checksums = await self.column.read_from_root(request, ArrivingBlocks(placement.segment, blocks, out), out)
+        if not checksums:
+            async with self._loading:
+                checksums = await self.read_from_holders(cached.save, segments, runs, out)
+                checksums = checksums or await self.read_from_storage(cached.save, placement, blocks, out)
         cached.checksums[place // BLOCK_BYTES :][: len(blocks)] = np.frombuffer(checksums, np.uint64)
         self._last_loaded = clock.now()
         return LoadedExtent(placement.segment, blocks, place, checksums)
@@ -325,7 +328,7 @@ class PeerServer:
             try:
                 async with asyncio.timeout(_STORAGE_SILENT_SECONDS / 2 if is_stored else None):
                     served = await self._client.call(address, request, Served, into=out, on_arrival=arriving.advance)
-                verify(arriving, served.checksums)
+                verify([arriving], served.checksums)
             except (ShardlineError, TimeoutError):
                 self._failed_keepers.add([address])
             else:
@@ -357,8 +360,14 @@ def _require_may_load(request: GetBlocks) -> None:
         raise NotFoundError("This host does not have that part in its memory.")
 
 
-def verify(arrived: ArrivingBlocks, checksums: bytes) -> None:
-    if arrived.checksums() != checksums:
+def _without_padding(segments: Segments, start: int, part: memoryview) -> Iterator[memoryview]:
+    """A segment's last block may be short."""
+    stop = start + -(-len(part) // BLOCK_BYTES) * BLOCK_BYTES
+    return (data for *_, data in segments.cut([(start, stop)], part))
+
+
+def verify(arrived: Sequence[ArrivingBlocks], checksums: bytes) -> None:
+    if b"".join(each.checksums() for each in arrived) != checksums:
         raise DataLossError("its blocks fail their checksums")
 
 
@@ -395,7 +404,7 @@ def _check(request: GetBlocks) -> None:
         first, last = partition[bisect_right(partition, (start, ADDRESS_MAX)) - 1]
         require(first <= start and stop <= last, "the partition has no such run")
     is_one_section = wanted[0][0] // SECTION_BYTES == (wanted[-1][1] - 1) // SECTION_BYTES
-    require(is_one_section or request.strips is not None, "the blocks are of several sections")
+    require(is_one_section or request.strips is not None or size_of(wanted) <= EXTENT_BYTES, "too many blocks")
     require(0 <= request.portion <= 1 and len(segments.placements) == len(segments.first_sections), "a wrong count")
     for placement in segments.placements:
         require(all(0 <= index < placement.segment.width for index, _ in placement.holders), "no such fragment")

@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import AsyncIterator, Awaitable, Callable
-from itertools import pairwise
 from pathlib import Path
+from random import Random
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,11 +20,10 @@ from shardline.format.records import SaveId
 from shardline.format.segments import Segment
 from shardline.format.strips import Cutter
 from shardline.format.tables import pack_table, unpack_layout, unpack_table
-from shardline.limits import BLOCK_BYTES, EXTENT_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, WORLD_SIZE_MAX
 from shardline.native import direct_io
 from shardline.objects import layout
 from shardline.objects.address import is_folder
-from shardline.plan.boxes import run_starts
 from shardline.plan.restore.fetches import (
     FEW_READERS,
     NO_PARTITION,
@@ -39,7 +38,15 @@ from shardline.plan.restore.fetches import (
 )
 from shardline.plan.restore.holders import balanced, handed_to, thinly_read
 from shardline.plan.restore.overlaps import Overlaps, PlannedFetch
-from shardline.plan.restore.owners import DUE_MAX, Partitions, candidates_of, no_partitions, partitions_for
+from shardline.plan.restore.owners import (
+    DUE_MAX,
+    Partitions,
+    candidates_of,
+    first_rows,
+    no_partitions,
+    partitions_for,
+    with_relays,
+)
 from shardline.plan.restore.pairs import in_pairs
 from shardline.protocol import coordinator_api as api
 from shardline.protocol import restore_api
@@ -52,6 +59,7 @@ from shardline.runtime.tasks import Notifier, cancel_all, in_thread, maybe_in_th
 from shardline.runtime.threads import ThreadPool
 
 _HOLD_SECONDS = 0.5
+_COMBINED_FETCHES_MAX = 8
 _RELOCATE_SECONDS = 0.25
 LOCATED_SECTIONS_MAX = 256
 """A host that wants more asks only where those are that it will not get from an owner."""
@@ -127,7 +135,12 @@ class BlockFetcher:
         """Why the last try to renew the placements failed, if it did."""
 
     async def plan(
-        self, restore: api.RestoreId, ranks: list[int], on_waiting: Callable[[], None], is_shared: bool = True
+        self,
+        restore: api.RestoreId,
+        ranks: list[int],
+        on_waiting: Callable[[], None],
+        is_shared: bool = True,
+        combiner: str = "",
     ) -> list[Fetch]:
         self._context.peer_server.last_restore = restore, self._context.leader
         hold = _hold_seconds(restore)
@@ -143,8 +156,10 @@ class BlockFetcher:
             self._owners = owners
             on_waiting()
         partitions = await self._learn(restore)
-        rng = np.random.default_rng(clock.new_id())
+        rng = Random(clock.new_id())
         fetches = plan_fetches(self._demands, partitions, rng, restore.world_size, self._seat)
+        if combiner and len(fetches) <= _COMBINED_FETCHES_MAX:
+            fetches = [self._through(combiner, row, fetch) for row, fetch in enumerate(fetches)]
         self._wanted_of.clear()
         for fetch in fetches:
             self._wanted_of[fetch.partition] += size_of(fetch.runs)
@@ -155,9 +170,8 @@ class BlockFetcher:
         owned = [run for partition in self._own_partitions() for run in partition.runs]
         direct = [run for fetch in fetches if not self._is_for_many(fetch) for run in fetch.runs]
         self._sections = self._all_sections = sections_of([*owned, *(run for fetch in fetches for run in fetch.runs)])
-        if sum(stop - first for first, stop in self._sections) > LOCATED_SECTIONS_MAX and any(
-            map(self._is_for_many, fetches)
-        ):
+        is_wide = sum(stop - first for first, stop in self._sections) > LOCATED_SECTIONS_MAX
+        if (is_wide or not (owned or direct)) and any(map(self._is_for_many, fetches)):
             self._sections = sections_of(owned + direct)
             self._unlocated = await get_segments(self._context.leader, self._save, self._all_sections)
         await self._locate()
@@ -236,8 +250,7 @@ class BlockFetcher:
         """
         fetch, size = planned.fetch, planned.size
         if planned.strips is None:
-            placement, blocks = self._segments.find(fetch.runs)
-            size = placement.segment.plain_size(blocks)
+            size = sum(len(data) for *_, data in self._segments.cut(fetch.runs, out))
         # 1. The hosts that have the sealed part in their memory, this one first.
         if (is_here := self._is_here(fetch)) or self._holders_of(fetch):
             request = replace(self._request_for(fetch), if_in_memory=True)
@@ -290,7 +303,9 @@ class BlockFetcher:
 
     async def _fetch_from_storage(self, planned: PlannedFetch, out: memoryview) -> None:
         if planned.strips is None:
-            await self._read_from_storage(planned.fetch.runs, out)
+            for runs in by_section(planned.fetch.runs):
+                await self._read_from_storage(runs, out)
+                out = out[size_of(runs) :]
             return
         cutter, buffer = Cutter(planned.fetch.runs, planned.strips), np.empty(EXTENT_BYTES, np.uint8).data
         for runs in by_section(planned.fetch.runs):
@@ -300,7 +315,7 @@ class BlockFetcher:
     async def _read_ahead(self) -> None:
         if not self._owners.is_resumed:  # otherwise many of the partitions have been served already
             partitions = sorted(
-                (partition for partition in self._own_partitions() if not self._is_warm(partition)),
+                (each for each in self._own_partitions() if not (self._is_warm(each) or each.is_column)),
                 key=lambda partition: partition.due,
             )
             await self._context.peer_server.read_ahead(
@@ -328,18 +343,25 @@ class BlockFetcher:
         addresses, own = self._owners.addresses, self._context.peer_address
         partitions = unpack_table(Partitions, self._owners.partitions)
         self._seat = Seat(addresses.index(own) if own in addresses else -1, len(addresses))
-        partitions = partitions_for(partitions, self._demands, self._seat.host)
-        runs = list(zip(partitions.start.tolist(), partitions.stop.tolist(), strict=True))
+        partitions, teams = with_relays(partitions, seat := self._seat.host, len(addresses))
+        partitions = partitions_for(partitions, self._demands, seat)
         candidates = candidates_of(partitions, len(addresses)).tolist()
-        if holders := await self._holders_to_ask(partitions):
+        if holders := await self._holders_to_ask(partitions[partitions.number >= 0]):
             partitions = handed_to(holders, partitions, addresses)
-        readers, due, until = partitions.readers.tolist(), partitions.due_from.tolist(), partitions.due_until.tolist()
-        for first, stop in pairwise([*np.flatnonzero(run_starts(partitions.number)).tolist(), len(partitions)]):
+        runs = defaultdict[int, list[BlockRun]](list)
+        for first, start, stop in np.column_stack([first_rows(partitions), partitions.start, partitions.stop]).tolist():
+            runs[first].append((start, stop))
+        numbers, readers = partitions.number.tolist(), partitions.readers.tolist()
+        due, until = partitions.due_from.tolist(), partitions.due_until.tolist()
+        for first, its in runs.items():
+            number, joined = numbers[first], tuple(RunSet(its).runs)
             self._partitions[first] = Partition(
-                tuple(runs[first:stop]), readers[first], due[first], 0, until[first], restore
+                joined, readers[first], due[first], 0, until[first], restore, number < 0
             )
-            hosts = holders.get(int(partitions.number[first]), []) + [addresses[host] for host in candidates[first]]
-            self._owners_of[first] = list(dict.fromkeys(hosts))
+            seats = teams.relays(seat, ~number) if teams and number < 0 else candidates[first]
+            self._owners_of[first] = list(dict.fromkeys(holders.get(number, []) + [addresses[each] for each in seats]))
+        if teams:
+            self._context.peer_server.column.learn(restore, teams, seat, addresses)
         return partitions
 
     async def _holders_to_ask(self, partitions: Partitions) -> dict[int, list[str]]:
@@ -351,6 +373,12 @@ class BlockFetcher:
         segments = Segments(located.placements, located.first_sections)
         holders = {number: segments.placement_at(address).in_memory_at for number, address in middles.items()}
         return balanced({number: hosts for number, hosts in holders.items() if hosts}, partitions)
+
+    def _through(self, combiner: str, row: int, fetch: Fetch) -> Fetch:
+        """The combiner is its owner. Otherwise every host of the job would ask the same few nodes, or one holder."""
+        self._partitions[row], self._owners_of[row] = Partition(fetch.runs, WORLD_SIZE_MAX), [combiner]
+        self._owners.addresses = [combiner]
+        return fetch._replace(partition=row)
 
     def _own_partitions(self) -> list[Partition]:
         return [
@@ -382,14 +410,8 @@ class BlockFetcher:
         return partition.readers <= FEW_READERS and self._has_warm_caches
 
     def _awaited(self, partition: Partition) -> Partition:
-        return Partition(
-            partition.runs,
-            partition.readers,
-            partition.due,
-            0 if self._is_warm(partition) else self._patience,
-            partition.due_until,
-            partition.restore,
-        )
+        is_counted = partition.restore and not (partition.is_column or self._is_warm(partition))
+        return replace(partition, patience=self._patience if is_counted else 0)
 
     async def _read_from_storage(self, runs: tuple[BlockRun, ...], out: memoryview) -> None:
         """For a snapshot that is not stored, its holders are the last resort too, however many hosts want the runs."""
@@ -416,8 +438,10 @@ class BlockFetcher:
 
     async def _locate(self, everything: bool = False) -> None:
         sections = self._all_sections if everything else self._sections
+        located = restore_api.Placements([])
         try:
-            located = await self._context.leader.call(restore_api.Locate(self._save, sections), restore_api.Placements)
+            if sections:
+                located = await self._context.leader.call(restore_api.Locate(self._save, sections), type(located))
         except UnavailableError as error:
             self._locate_error = error
             raise

@@ -8,6 +8,7 @@ import asyncio
 import hashlib
 import math
 from collections.abc import Sequence, Set
+from functools import cache
 
 from shardline.coordinator.launch.ledger import Ledger
 from shardline.coordinator.launch.membership import Membership
@@ -43,10 +44,15 @@ class Loan:
         self.manifest = Manifest(segments, plan.page_index)
 
     def locate(self, numbers: Sequence[int]) -> list[Placement]:
-        return [self._placement(self.manifest.segments[number], self._part_of[number]) for number in numbers]
+        holders_of, placements = cache(self._holders_of), list[Placement]()
+        for number in numbers:
+            segment, (seal, first, second) = self.manifest.segments[number], holders_of(self._part_of[number])
+            sealed = Segment((seal + segment.address) % (1 << 63), segment.size, 1, 1, seal, segment.address)
+            placements.append(Placement(sealed, [], first, other_address=second))
+        return placements
 
-    def _placement(self, segment: Segment, digest: bytes) -> Placement:
-        """An agent that has replaced a dead one seals the part anew, so the seal is that of the best holder."""
+    def _holders_of(self, digest: bytes) -> tuple[int, str, str]:
+        """Return the best one's seal, since an agent that has replaced a dead one seals anew, and two addresses."""
         barrier, membership, now = self.snapshot.barrier, self._membership, clock.now()
         if (part := barrier.parts.get(digest)) is None:
             raise UnavailableError(f"The hosts have yet to say who holds step {barrier.attempt.step}.")
@@ -62,8 +68,7 @@ class Loan:
         # An owner says that it has sealed its part only with its next status.
         addresses = [membership.address(each.agent) for each in holders if part.seals[each] in (seal, 0)]
         first, second, *_ = [*dict.fromkeys(filter(None, addresses)), "", ""]
-        sealed = Segment((seal + segment.address) % (1 << 63), segment.size, 1, 1, seal, segment.address)
-        return Placement(sealed, [], first, other_address=second)
+        return seal, first, second
 
 
 class Lending:

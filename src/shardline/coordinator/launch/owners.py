@@ -55,7 +55,7 @@ def answer(demands: Sequence[Demand]) -> tuple[Owners, set[int]]:
         common.append(_unpack_runs(runs))
         return len(common) - 1
 
-    for demand in demands:
+    for demand in sorted(demands, key=lambda each: each.ranks):
         with contextlib.suppress(InvalidInputError):
             if demand.address and demand.runs:
                 hosts.append(HostDemand(_unpack_runs(demand.runs), tuple(map(position_of, demand.common))))

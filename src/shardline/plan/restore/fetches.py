@@ -3,12 +3,14 @@
 import math
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import count, groupby
+from itertools import chain, count, groupby
+from random import Random
 from typing import NamedTuple
 
 import numpy as np
 
 from shardline.limits import BLOCK_BYTES, EXTENT_BYTES, SECTION_BYTES
+from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints
 from shardline.plan.restore.owners import (
     DUE_MAX,
@@ -18,6 +20,8 @@ from shardline.plan.restore.owners import (
     Floats,
     Partitions,
     Runs,
+    first_rows,
+    united,
 )
 
 BlockRun = tuple[int, int]
@@ -30,12 +34,14 @@ _FETCHES_MIN, _FETCHES_MIN_IN_A_CROWD = 100, 32
 """Large extents save requests. But a restore that is a few of them would be all start-up and tail."""
 _CROWD_RANKS = 256
 """From this many ranks on, hosts outnumber nodes, so the nodes' work for each request limits the restore."""
+_WIDE_BYTES_MAX = 2 * SMALL_EXTENT_BYTES
+"""Whole blocks of several sections come in one fetch up to this size."""
 _STRIPS_BYTES = EXTENT_BYTES * 3 // 4
 """What a fetch's strips are meant to come to. It is an estimate, and a fetch that does not fit is split later."""
 
 
 class Fetch(NamedTuple):
-    """Runs that a host fetches in one go. They lie in one section, unless it wants only strips of them."""
+    """Runs that a host fetches in one go. They lie in one section, unless their partition has many readers."""
 
     runs: tuple[BlockRun, ...]
     partition: int
@@ -73,7 +79,7 @@ class _Wanted(NamedTuple):
 
 
 def plan_fetches(
-    demands: DemandedRuns, partitions: Partitions, rng: np.random.Generator, world_size: int = 1, seat: Seat = _ALONE
+    demands: DemandedRuns, partitions: Partitions, rng: Random, world_size: int = 1, seat: Seat = _ALONE
 ) -> list[Fetch]:
     """Return the fetches in the order in which to make them.
 
@@ -162,7 +168,8 @@ def _cut_partition(partition: int, rows: list[_Wanted], may_be_wide: bool) -> li
     fetches = [
         Fetch(part, partition, is_sparse=True) for part in (_by_size(runs, most) if may_be_wide else by_section(runs))
     ]
-    return sorted(fetches + [Fetch(part, partition) for part in by_section(_runs_of(dense))])
+    together = batched_by_size(by_section(_runs_of(dense)), size_of, min(_WIDE_BYTES_MAX, EXTENT_BYTES) * may_be_wide)
+    return sorted(fetches + [Fetch(tuple(_joined(chain(*each))), partition) for each in together])
 
 
 def _by_size(runs: Sequence[BlockRun], most: int) -> Iterator[tuple[BlockRun, ...]]:
@@ -180,12 +187,10 @@ def _by_size(runs: Sequence[BlockRun], most: int) -> Iterator[tuple[BlockRun, ..
 
 def _demands_by_partition(demands: DemandedRuns, partitions: Partitions) -> Iterator[tuple[int, list[_Wanted]]]:
     """Yield each partition's first row, and what is wanted of it."""
-    edges = np.unique(np.concatenate([demands.start, demands.stop, partitions.start, partitions.stop]))
+    edges = united(demands.start, demands.stop, partitions.start, partitions.stop)
     is_wanted = (demand := _rows_with(demands, edges[:-1])) >= 0
     start, stop, demand = edges[:-1][is_wanted], edges[1:][is_wanted], demand[is_wanted]
-    partition = np.append(np.searchsorted(partitions.number, partitions.number), NO_PARTITION)[
-        _rows_with(partitions, start)
-    ]
+    partition = np.append(first_rows(partitions), NO_PARTITION)[_rows_with(partitions, start)]
     order = np.argsort(partition, kind="stable")
     columns = (each[order].tolist() for each in (partition, start, stop, demands.density()[demand]))
     for first_row, group in groupby(zip(*columns, strict=True), lambda row: row[0]):

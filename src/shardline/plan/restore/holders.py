@@ -51,7 +51,7 @@ def balanced(holders: dict[int, list[str]], partitions: Partitions) -> dict[int,
 def handed_to(holders: dict[int, list[str]], partitions: Partitions, addresses: Sequence[str]) -> Partitions:
     """Make each partition's first holder its owner, and spread each holder's partitions over the restore."""
     seats = {address: seat for seat, address in enumerate(addresses)}
-    rows = np.isin(partitions.number, list(holders))
+    rows = np.isin(partitions.number, list(holders), kind="table")
     numbers, which = np.unique(partitions.number[rows], return_inverse=True)
     holder = np.array([seats.setdefault(holders[number][0], len(seats)) for number in numbers.tolist()], np.int64)
     size = np.bincount(which, (partitions.stop - partitions.start)[rows]).astype(np.int64)

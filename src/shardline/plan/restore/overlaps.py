@@ -145,7 +145,7 @@ def _lay_out(block_fetches: list[Fetch], pieces: Pieces, is_from_peer: Callable[
     )
     is_cut = (size <= np.minimum(whole * fraction, EXTENT_BYTES)) & (count * _BYTES_PER_STRIP <= whole / 4)
     is_cut &= np.array([is_from_peer(each) for each in block_fetches]) & (size > 0)
-    if (is_too_large := ~is_cut & np.array([each.is_wide for each in block_fetches])).any():
+    if (is_too_large := ~is_cut & (whole > EXTENT_BYTES) & np.array([each.is_wide for each in block_fetches])).any():
         return _lay_out(_narrowed(block_fetches, is_too_large), pieces, is_from_peer)
 
     is_in_blocks = np.zeros(len(pieces), np.bool_)
