@@ -1,5 +1,6 @@
 """Storage serves each block once, and the hosts pass it on."""
 
+import contextlib
 import subprocess
 import sys
 import time
@@ -240,3 +241,15 @@ def test_an_agent_holds_its_share_and_a_window_whatever_it_delivers(cluster: Clu
     heap = 16 * MIB
     assert max(beyond_share - idle) < (12 + 8) * 8 * MIB + heap
     assert beyond_share.mean() < 200 * MIB
+
+
+def test_a_host_reads_once_what_its_ranks_read_aside_one_after_the_other(cluster: Cluster) -> None:
+    with cluster.launch("run", 1) as job:
+        assert job.save(1, lambda _: {"a": "first", "b": "second"}).status == "committed"
+    with cluster.launch("run", 3, site="reader", hosts=1) as job, contextlib.ExitStack() as stack:
+        pins = [stack.enter_context(each.pin()) for each in job.ranks]
+        assert pins[0] and pins[0].read_aside("a") == {"a": "first"}
+        read = cluster.bytes_out_of_nodes()
+        assert [each.read_aside("a") for each in pins[1:] if each] == [{"a": "first"}] * 2
+        assert cluster.bytes_out_of_nodes() == read
+        assert [each.read_aside("b") for each in pins if each] == [{"b": "second"}] * 3

@@ -6,12 +6,16 @@ from dataclasses import replace
 
 import pytest
 
+from shardline.agent import server as agent
+from shardline.agent.restore.host_restore import Reader
 from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.parts import Parts
 from shardline.limits import SILENT_MIRROR_SECONDS
 from shardline.protocol.combiner_api import LendPages
 from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.group_api import Batch
+from shardline.protocol.node_api import GetRecords
+from shardline.protocol.peer_api import GetBlocks
 from shardline.protocol.restore_api import GetPages
 from shardline.protocol.summaries import Summary, Watches
 from simulation.cases.test_outages import change_leader, cut_off, step_of, warnings_of
@@ -192,6 +196,28 @@ def test_groups_ask_the_leader_for_the_pages_of_a_home_that_is_lost():
         assert lost
 
     lost, clusters = [], []
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("loses_a_combiner", [False, True])
+def test_only_combiners_fetch_what_all_hosts_read_aside(loses_a_combiner, monkeypatch):
+    def note(sender, target, message):
+        if isinstance(message, GetRecords) and sender.machine.startswith("host"):
+            readers.add(sender.machine)
+        if isinstance(message, GetBlocks) and loses_a_combiner and not lost:
+            lost.append(target)
+            clusters[0].kill(f"agent@{target}")
+
+    async def script(cluster, history):
+        clusters.append(cluster)
+        await asyncio.sleep(5)
+        assert await outcomes(Job(cluster, history, MODEL, Program([Action("save")], 2)), 1) == ["committed"]
+        monkeypatch.setattr(agent, "Reader", lambda *arguments: Reader(*arguments[:-1], is_aside=True))
+        with among(cluster.taps, note):
+            assert await step_of(start(cluster, history, [Action("restore")]), history, 20) == 1
+        assert len(readers) > 3 if loses_a_combiner else len(readers) == 3
+
+    readers, lost, clusters = set(), [], []
     play(script, SHAPE)
 
 

@@ -128,21 +128,25 @@ class Census:
             away = [each for each in hosts.recorded(record) if each.address and each.address not in calling]
             for address in sorted({*cards, *(each.address for each in away)} - calling):
                 machines[_machine_of(address)][address] = record.roster or 0
-            others = self._context.agents_in_touch(self._launch.run)
-            await run_all((self._ask_machine(*each, away, others) for each in machines.items()), len(machines) or 1)
+            gone, others = defaultdict[str, list[Host]](list), defaultdict[str, dict[str, int]](dict)
+            for host in away:
+                gone[_machine_of(host.address)].append(host)
+            for address, roster in self._context.agents_in_touch(self._launch.run).items():
+                others[_machine_of(address)][address] = roster
+            asks = (self._ask_machine(rosters, gone[each], others[each]) for each, rosters in machines.items())
+            await run_all(asks, len(machines) or 1)
             self._told = {address: each for address, each in self._told.items() if each[0] >= began}
-            self._emptied = {host: at for host, at in self._emptied.items() if host in away}
+            self._emptied = {host: at for host, at in self._emptied.items() if host in gone[_machine_of(host.address)]}
             self.searched_at = max(self.searched_at, began)
             self._wake()
 
-    async def _ask_machine(
-        self, machine: str, rosters: Mapping[str, int], away: Sequence[Host], others: Mapping[str, int]
-    ) -> None:
+    async def _ask_machine(self, rosters: Mapping[str, int], away: Sequence[Host], others: Mapping[str, int]) -> None:
         """The `others` are asked last, so that they have found all that an agent has left which was dead by then."""
         replies = await run_all((self._ask(*each) for each in rosters.items()), len(rosters))
         dead = {address for address, reply in zip(rosters, replies, strict=True) if reply is True}
-        self.dead = self.dead - rosters.keys() | dead
-        near = [each for each in others.items() if _machine_of(each[0]) == machine] if dead else []
+        self.dead.difference_update(rosters)
+        self.dead |= dead
+        near = list(others.items()) if dead else []
         told = [
             each
             for each in await run_all((self._ask(*each) for each in near), len(near) or 1)
