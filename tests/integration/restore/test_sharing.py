@@ -19,7 +19,7 @@ from hypothesis import strategies as st
 from shardline import Shard
 from shardline.bench.meters import peak_memory_bytes
 from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS, MIB
-from shardline.plan.restore.fetches import NO_PARTITION, Fetch, plan_fetches, size_of
+from shardline.plan.restore.fetches import FEW_READERS, NO_PARTITION, Fetch, plan_fetches, size_of
 from shardline.plan.restore.owners import (
     STRIPS_FRACTION_MAX,
     DemandedRuns,
@@ -59,7 +59,8 @@ def test_every_host_gets_all_that_it_wants_and_storage_serves_it_about_once(host
         wanted, mine = set().union(*map(blocks_of, demands.start, demands.stop)), partitions_for(partitions, demands)
         fetched: list[int] = []
         for fetch in plan_fetches(demands, mine, Random(0)):
-            assert not fetch.is_wide and len(blocks_in(fetch)) <= EXTENT_BLOCKS
+            is_for_many = fetch.partition != NO_PARTITION and mine.readers[fetch.partition] > FEW_READERS
+            assert (is_for_many or not fetch.is_wide) and len(blocks_in(fetch)) <= EXTENT_BLOCKS
             if fetch.partition == NO_PARTITION:
                 read_alone += len(blocks_in(fetch))
             else:
