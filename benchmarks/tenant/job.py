@@ -92,7 +92,7 @@ def train(first: int, weights: list[torch.Tensor], call: Callable[[int], object]
 
 def with_shardline(state: dict[str, Any], weights: list[torch.Tensor]) -> None:
     def call(step: int) -> None:
-        if way == "commit":
+        if way == "commit" or step == settings.get("commits_at"):
             return ckpt.commit(step, state)
         return saves.append((ckpt.save if way == "save" else ckpt.snapshot)(step, state, overlap=way == "overlap"))
 
@@ -112,7 +112,7 @@ def with_shardline(state: dict[str, Any], weights: list[torch.Tensor]) -> None:
         await_the_limit(sum(each.nbytes for each in weights) * settings["is_untouched"])
         torch.distributed.barrier()
         began = time.monotonic()
-        last = ckpt.restore(state) or 0
+        last = ckpt.restore(state, settings.get("restores")) or 0
         seconds = joining + time.monotonic() - began
         say(resumed=last, seconds=seconds, is_right=all(bool(each.min() == last == each.max()) for each in weights))
         train(last + 1, weights, call, wait)

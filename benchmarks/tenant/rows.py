@@ -73,13 +73,15 @@ def crash(site: Site) -> Iterator[Figures]:
 
 def notice(site: Site) -> Iterator[Figures]:
     """With 1.2 shares free, SIGTERM leaves time only for the local disk. New pods come to the same disks."""
-    yield _ended(site, "SHARDLINE_LOCAL_DIR", site.step_seconds * _NOTICE_SHARE)
+    for restores in None, "held":  # Only "held" returns before the snapshot is committed.
+        yield {"restores": restores} | _ended(site, "SHARDLINE_LOCAL_DIR", site.step_seconds * _NOTICE_SHARE, restores)
+        site = _with_new_run(site)
 
 
 def killed(site: Site) -> Iterator[Figures]:
     """All is killed with no notice, with 1.2 shares free and with 8. New pods come to the same disks."""
     for free in 1.2, 8:
-        yield {"free": free} | _ended(site, "SHARDLINE_LOCAL_DIR", None, free)
+        yield {"free": free} | _ended(site, "SHARDLINE_LOCAL_DIR", None, "held", free)
         site = _with_new_run(site)
 
 
@@ -88,9 +90,9 @@ def evicted(site: Site) -> Iterator[Figures]:
     yield _ended(site, "SHARDLINE_SPILL_DIR", NOTICE_SECONDS + 5)
 
 
-def _ended(site: Site, disk: str, grace: float | None, free: float = 1.2) -> Figures:
+def _ended(site: Site, disk: str, grace: float | None, restores: str | None = None, free: float = 1.2) -> Figures:
     """End a job at a random moment of its fifth step, and start it again on hosts with other names and addresses."""
-    with job(site, free, disk=disk, steps=1000) as running:
+    with job(site, free, disk=disk, steps=1000, commits_at=1) as running:
         assert running.until(lambda: running.slowest("stall")[3:])
         time.sleep(random.random() * site.step_seconds)
         give_up = time.monotonic() + (grace or 0)
@@ -101,7 +103,7 @@ def _ended(site: Site, disk: str, grace: float | None, free: float = 1.2) -> Fig
     for old, new in zip(HOSTS[1::-1], HOSTS[2:], strict=True) if disk == "SHARDLINE_LOCAL_DIR" else ():
         shutil.rmtree(site.folder / f"disk-{new}", ignore_errors=True)
         (site.folder / f"disk-{old}").rename(site.folder / f"disk-{new}")
-    with job(site, free, HOSTS[2:], disk=disk, steps=0) as running:
+    with job(site, free, HOSTS[2:], disk=disk, steps=0, restores=restores) as running:
         assert running.until(lambda: running.slowest("resumed"))
         return restart(steps, running.said("resumed")) | {"kills": running.kills}
 

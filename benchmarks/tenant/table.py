@@ -2,6 +2,7 @@
 
 import contextlib
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from benchmarks.lost_time.model import TENANT, Loss, day_of_a_tenant
@@ -54,6 +55,8 @@ def table(found: list[Figures], faster: float) -> str:
     )
     text += line("SIGTERM with time for a commit: steps redone", 1, lambda: one("evicted", "redone_steps"))
     text += line("... with time only for the disk", 1, lambda: one("notice", "redone_steps"))
+    for title, restores in ("... that restore (s)", None), ('... with "held" (s)', "held"):
+        text += line(title, "", partial(one, "notice", "restore_seconds", restores=restores))
     text += line("All is killed: steps redone", "1, and two writes", lambda: one("killed", "redone_steps", free=1.2))
     text += line("Jobs with a process killed for memory", 0, lambda: kills(False), lambda: kills(True))
 
