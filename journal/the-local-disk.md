@@ -42,6 +42,6 @@ A drill then kills a job, reads the disks itself, and demands that step of the r
 
 ## What it does not do
 
-- A write to a slow disk keeps one arena, as an upload does.
+- A write to a slow disk keeps one arena, as an upload does. While both are under way, later snapshots are skipped. Ending the write instead would leave the disk a whole commit behind.
 - If two hosts shared a disk and one agent finds all, it keeps one copy of the second host's part.
 - A disk that is cloned from a running job's, and searched on another machine, makes that job's ranks look dead. No test covers that.

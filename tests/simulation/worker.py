@@ -263,6 +263,7 @@ class Worker:
                     self._answers.put_nowait((message, packet[1], channel))
                 elif isinstance(message, api.SignOfLife | api.BlankFile):
                     self._stager.files.hear(message, packet[1])
+                    del packet  # A killed worker's frame would keep the file open.
                 elif not isinstance(message, api.Greeting | api.Proof):
                     if isinstance(message, api.Decided):
                         self.unreleased.pop(message.outcome.attempt, None)

@@ -24,6 +24,7 @@ from shardline.agent.worker_channel import WorkerChannel
 from shardline.errors import ShardlineError
 from shardline.protocol.agent_api import SignOfLife
 from shardline.protocol.coordinator_api import LaunchMember
+from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
 from shardline.runtime.files import sync_directory
 from shardline.runtime.threads import ThreadPool
@@ -100,7 +101,8 @@ class Registration:
         packed = files.pack(register)
         try:
             for nonce in sorted(channels.keys() - self._signed):
-                channels[nonce].send(SignOfLife(is_local=True), await _off_the_loop(self._folder.sign_of_life, nonce))
+                sign = await _off_the_loop(self._folder.sign_of_life, nonce)
+                channels[nonce].send(SignOfLife(is_local=True), SharedMemory(sign.detach()))
                 self._signed.add(nonce)
             await _off_the_loop(write)
             self._entered = set(channels)
