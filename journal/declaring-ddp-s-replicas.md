@@ -31,3 +31,5 @@ If some ranks leave the model out of a later *snapshot*, the plan lacks a replic
 **What stays whole in snapshots.** Buffers, parameters that DDP ignores, names in `may_differ`, the moments of a `ZeroRedundancyOptimizer`, and tensors under 16 KiB, which the leader plans in bundles. So do the moments in a bare `optimizer.state_dict()`, which does not lead back to its optimizer.
 
 [The comparison's page](comparing-in-one-pass.md) has the figures.
+
+**The one failure stays.** Rank 0 makes the same call whether or not the others will have the model, and its arrays change as soon as that returns. So it must wait for their word, stage all, or risk the gap. The first breaks the promise that a call waits for no other process, and the second gives the memory back that this page has gained. The outcome now says by a field that a replica was absent, where the worker had matched the error's text.

@@ -13,7 +13,6 @@ from shardline.plan.boxes import Boxes, Ints, Mask, Tensor, distinct, shapes_of,
 _CACHE_LINE_BYTES = 64
 THIN_SLICES = 128
 """A box is thin if its tensor has room for this many of it along the first axis."""
-ABSENT_REPLICA = "No rank holds replica"
 """Begins the reason why such a save has failed."""
 ANY_SHAPE = 2
 """As a box's `may_differ`, it says that the copies of its tensor may differ in their shape too."""

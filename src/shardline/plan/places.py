@@ -8,11 +8,15 @@ import numpy as np
 from shardline.errors import InvalidInputError
 from shardline.limits import SMALL_COPY_BYTES, WORLD_SIZE_MAX
 from shardline.plan.boxes import BOXES_AT_ONCE, Boxes, Ints, Mask, members_of, run_starts, starts_of
-from shardline.plan.layout import ABSENT_REPLICA, Holdings, corners_of_parts, cuts, part_numbers, sizes_of
+from shardline.plan.layout import Holdings, corners_of_parts, cuts, part_numbers, sizes_of
 from shardline.plan.ranks import name_ranks
 from shardline.plan.rows import PlannedRows
 from shardline.plan.tensors import Tensors
 from shardline.plan.tiling import ItemNumbers
+
+
+class AbsentReplicaError(InvalidInputError):
+    pass
 
 
 class Places:
@@ -101,8 +105,8 @@ class Places:
             box = self._held[self._rows.box[rows[:1]]]
             tensor = self._tensors[box.tensor[0]]
             absent = min(set(range(len(rows) + 1)) - set(self._rows.replicas()[rows].tolist()))
-            raise InvalidInputError(
-                f"{ABSENT_REPLICA} {absent} of the {box.replicas[0]} declared for {tensor.name!r} at offset "
+            raise AbsentReplicaError(
+                f"No rank holds replica {absent} of the {box.replicas[0]} declared for {tensor.name!r} at offset "
                 f"{tuple(box.lo[0, : len(tensor.shape)].tolist())}. That box is held only by "
                 f"{name_ranks(self._rows.ranks_of(rows))}."
             )
