@@ -12,3 +12,17 @@
 Over six seeds the restart now takes 1.7 to 2.0 s alone and 1.9 to 2.2 s beside 32 readers, who made as many restores as before. The worst ratio is 1.27.
 
 A job still waits for a reader's record that has begun when it first comes, since a write cannot be called back.
+
+## Beside 256 readers
+
+In the simulator, where code takes no time, 256 readers now cost the restart nothing (1.9 s, one seed). On real processes the leader's loops did: each reader's ran ten times a second, and went through all the work of saves. A reader with nothing to wait for now ticks every 0.4 s, and skips that work. With all processes on four cores of a busy machine, and one run for each figure:
+
+| A restart beside | Seconds |
+|---|---|
+| 1 reader | 1.1; 0.9 |
+| 256, with the four rules alone | 7.6 |
+| 256, with the resting readers too | 2.5; 2.9 |
+
+That is about three times, and the limit is 1.5. The readers' 256 threads, their two agents and the bucket shared those cores, so the leader's own part is not known.
+
+The slower tick moved a takeover in `test_leases.py` ahead of the record of a lease, and showed a fault. A new leader inherited unrecorded leases without their readers' ids, so no reader could release one, and its step stayed for twelve minutes. It now inherits them by reader.

@@ -21,4 +21,15 @@ All else is the usual rescue: the same seals, checksums, reports and commit.
 
 **What it costs.** The record has each agent's name. A sound job makes no further request. The loans stay, since with `SHARDLINE_PEER_PORTS=off` no agent can be called.
 
-**What is left.** A holder whose storage refuses it cannot check a leader, so whoever can read the run can pose as one then. And an agent that no leader serves still drops its snapshot after ten minutes.
+**What a reader of the run can do.** An invitation needs only the launch's roster, which is in the record. A host that can still read the records checks the seat against them. One that cannot has no way to tell a writer from a reader, since all that the leader knows of the old job it has from that record. So the token of such an invitation counts as unproven until the storage confirms it.
+
+| Somebody who may only read poses as the leader | |
+|---|---|
+| To a host whose key works, or may still read | It is ignored. |
+| Reads the snapshot | Yes. It can read the commits anyway. |
+| Plants a mirror that a real rescue would commit | No. The host takes no mirror under that token. |
+| Has a segment written | No. The host writes none under that token, not even with a lent key, and a restart's hosts do not know the token. |
+| Has the host drop its snapshot | Yes. Before this change it was lost on other hosts in any case. |
+| Has the host seal its part for a false plan, or tells a living worker a false outcome | Yes, by reading. It was not tried. |
+
+An agent that no leader serves still drops its snapshot after ten minutes.

@@ -41,6 +41,9 @@ class Leaders(Protocol):
     async def help_past_a_key(self, request: PastAKey, connection: Connection) -> Message | None:
         """The caller has checked the connection's token."""
 
+    async def require_a_writer(self, token: str, launch: LaunchId) -> None:
+        """Raise if that token, which opens the run, may be of somebody who can only read it."""
+
     def leads_a_copy(self, name: LaunchId, asker: Asker) -> bool:
         """Whether that leader is known to be of a copy of the launch's store. This never waits for the storage."""
 
@@ -75,6 +78,9 @@ class StoresLeader:
 
     async def help_past_a_key(self, request: PastAKey, connection: Connection) -> Message | None:
         raise AuthenticationError("A store of servers has no keys.")
+
+    async def require_a_writer(self, token: str, launch: LaunchId) -> None:
+        pass
 
     def leads_a_copy(self, name: LaunchId, asker: Asker) -> bool:
         return False
@@ -141,6 +147,9 @@ class HostedLeaders:
         await following.follower.accept(request)
         return Done()
 
+    async def require_a_writer(self, token: str, launch: LaunchId) -> None:
+        await self._following_of(launch.run, launch).follower.require_proven(token)
+
     def _following_of(self, run: str, launch: LaunchId | None) -> _Following:
         if not (of_run := [name for name in self._following if name.run == run]):
             raise AuthenticationError("The caller has not joined that run.")
@@ -162,6 +171,7 @@ class HostedLeaders:
         for run in self._offices.tokens.keys() - last.keys() - self._offices.runs():
             del self._offices.tokens[run]
             self._offices.leaders.pop(run, None)
+        self._offices.unproven.intersection_update(self.peer_tokens() if self._offices.unproven else ())
 
     def hosts_a_coordinator(self) -> bool:
         return bool(self._offices.runs())

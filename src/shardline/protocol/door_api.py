@@ -64,3 +64,5 @@ class Lease(Message):
 class Leased(Message):
     serials: list[int]
     """The others had been retired already, or are too many."""
+    by_reader: dict[int, list[int]] = {}
+    """For a new leader, so that each reader can still release its own."""

@@ -1,14 +1,23 @@
 """A bucket refuses one host's requests, for a moment or for good."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from shardline.admin.client import until_committed
+from shardline.coordinator.records import hosts
 from shardline.errors import AuthenticationError, ShardlineError, StorageError
-from shardline.hosting.seats import unpack_seat
+from shardline.format.records import SaveId
+from shardline.hosting import door
+from shardline.hosting.seats import Seat, unpack_seat
+from shardline.objects import layout
+from shardline.protocol.coordinator_api import LaunchId
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Keep
+from shardline.protocol.peer_api import Invite, IsWarm, PutMirror, PutSegment, Warm
+from shardline.rpc.auth.tokens import job_token, roster_token
+from shardline.rpc.client import Client
 from simulation.cases.test_outages import warnings_of
 from simulation.programs import Action
 from simulation.serverless.cluster import READ_ONLY_HOST, _Connection
@@ -56,6 +65,35 @@ def test_a_restart_on_other_hosts_gets_and_commits_the_snapshot_of_a_job_whose_k
         assert not warnings_of(story.cluster, restart)
 
     tell(script, hosts=4)
+
+
+@pytest.mark.parametrize("may", ["write", "read", "do nothing"])
+def test_only_a_host_that_cannot_read_believes_an_invitation_and_it_takes_no_bytes_on_that_word(refusals, may):
+    async def script(story):
+        async def invite_and_put():
+            host, token = hosts.recorded(record)[0], door.new_token()
+            seat = Seat("id", "host1:1", "host1:2", door.key_of(token), "host1", "")
+            invite = Invite(name, story.cluster.store, seat.pack(), token)
+            await Client(roster_token(record.roster)).call(host.address, invite, Done)
+            client, segment = Client(job_token(token)), layout.segment(RUN, 1, 1)
+            with contextlib.suppress(AuthenticationError):
+                believed.append(await client.call(host.address, IsWarm(SaveId(RUN, 1)), Warm))
+            with pytest.raises(AuthenticationError):
+                await client.call(host.address, PutSegment(name, segment, [1], "host1:3"), Done)
+            with pytest.raises(AuthenticationError):
+                await client.call(host.address, PutMirror(name, 1, 0, b""), Done)
+
+        job = story.job(Action("snapshot"), Action("save", 9999), hosts=["host0"])
+        await story.until(lambda: "held" in job.outcomes, 20, "the snapshot")
+        record, name, believed = story.entry.run.launches[-1], LaunchId(RUN, job.launch.name), []
+        if may == "do nothing":
+            refusals["host0"] = AuthenticationError("The key has expired.")
+        elif may == "read":
+            story.cluster.bucket.write_error = AuthenticationError("The key may only read.")
+        await story.cluster.new_process("reader", "host1").spawn(invite_and_put())
+        assert bool(believed) == (may == "do nothing")
+
+    tell(script)
 
 
 def test_a_restart_takes_the_lead_from_a_dead_job_s_agent_that_may_write_only_records(monkeypatch):

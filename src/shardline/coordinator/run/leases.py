@@ -65,7 +65,7 @@ class Leases:
     async def grant(self, request: Lease) -> Leased:
         """Answer once the record has the pins, or the storage is known to take no record."""
         if not request.reader:
-            return Leased(sorted(self.serials))
+            return Leased([], {key: sorted(each.serials) for key, each in self._readers.items() if each.serials})
         await self.until_inherited()
         records, before = self._records, self._readers.get(request.reader, _Reader(set()))
         if request.number < before.number or (
@@ -93,9 +93,10 @@ class Leases:
             async with self._inheriting:
                 with contextlib.suppress(UnavailableError):
                     leased = await door.lease(predecessor, Lease(0, 0, []), _CALL_SECONDS)
-                    if unrecorded := set(leased.serials) - self.serials:
-                        self._readers.setdefault(0, _Reader(set())).serials |= unrecorded
-                        self._note_change()
+                    for reader, serials in leased.by_reader.items():
+                        if not (known := self._readers.setdefault(reader, _Reader(set()))).serials.issuperset(serials):
+                            known.serials.update(serials)
+                            self._note_change()
         with contextlib.suppress(UnavailableError):  # this coordinator no longer leads
             await first_of(self._keep_recording(), self._keep_expiring())
 
