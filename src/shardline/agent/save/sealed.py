@@ -18,7 +18,7 @@ from shardline.errors import DataLossError
 from shardline.format.segments import Scattered, checksum_blocks
 from shardline.limits import BLOCK_BYTES, KIB, SECTION_BYTES
 from shardline.native.copy import Copies
-from shardline.native.direct_io import ALIGNMENT, read_ranges_of, set_direct
+from shardline.native.direct_io import ALIGNMENT, neighbours, read_ranges_of, round_up, set_direct
 from shardline.native.hashing import hash_of
 from shardline.native.library import pointer_to
 from shardline.plan.boxes import Ints, starts_of
@@ -33,6 +33,8 @@ _SECTIONS_AT_ONCE = 8
 _FETCHED_BYTES = 2048 * KIB
 _GATHERED_BYTES = 32 * KIB
 """Copying fewer bytes than this costs less than sending them from where they are."""
+_GAP_BYTES_MAX = 256 * KIB
+"""Reading through a smaller gap costs a disk less than another request does."""
 
 
 class CopyLostError(DataLossError):
@@ -138,7 +140,8 @@ class OnDisk:
     def __init__(self, file: SharedMemory, places: Ints) -> None:
         self.arenas, self.places = list[Arena](), places
         self._file, self._addresses = file, starts_of(places[:, 2])
-        set_direct(file.fd, len(places) == 1)
+        self._is_direct = len(places) == 1 and not places.item(0, 1)
+        set_direct(file.fd, self._is_direct)
 
     def select(self, places: Ints, arena_sizes: Sequence[int]) -> "OnDisk":
         """Return the bytes at those places of the arenas, which lie end to end in the file."""
@@ -148,14 +151,20 @@ class OnDisk:
     async def read(self, address: int, size: int) -> Scattered:
         return Scattered.of(await self.read_bytes(address, size))
 
-    async def read_bytes(self, address: int, size: int) -> memoryview:
+    async def read_bytes(self, address: int, size: int, wanted: Sequence[tuple[int, int]] = ()) -> memoryview:
+        """With `wanted`, only those addresses and sizes are filled, as for a reader with another layout."""
+
         def read_runs() -> memoryview:
-            runs = [
-                (offset, length) for _, offset, length in _cut(self.places, self._addresses, address, size).tolist()
-            ]
-            if len(self.places) == 1:
-                return read_ranges_of(self._file.fd, runs, for_a_disk(size + 2 * ALIGNMENT), ALIGNMENT)[0]
-            return memoryview(b"".join(os.pread(self._file.fd, length, offset) for offset, length in runs))
+            if not self._is_direct:
+                runs = _cut(self.places, self._addresses, address, size).tolist()
+                return memoryview(b"".join(os.pread(self._file.fd, length, offset) for _, offset, length in runs))
+            buffer = for_a_disk(round_up(size + (head := address % ALIGNMENT)))
+            for group in neighbours(wanted or [(address, size)], _GAP_BYTES_MAX):
+                start, length = group[0][0], sum(group[-1]) - group[0][0]
+                pages = buffer[head + start - address - start % ALIGNMENT :]
+                if len(found := read_ranges_of(self._file.fd, [(start, length)], pages, ALIGNMENT)[0]) < length:
+                    return found
+            return buffer[head : head + size]
 
         try:
             data = await in_thread(read_runs)

@@ -5,10 +5,10 @@ from dataclasses import dataclass
 from itertools import chain, islice
 from typing import NamedTuple
 
-from shardline.agent.save.sealed import CopyLostError, InMemory, SealedPart
+from shardline.agent.save.sealed import CopyLostError, InMemory, OnDisk, SealedPart
 from shardline.errors import DataLossError
 from shardline.format.records import SaveId, SaveOutcome
-from shardline.format.segments import Blocks, Segment, gather, runs_of
+from shardline.format.segments import Blocks, Scattered, Segment, gather, runs_of
 from shardline.limits import BLOCK_BYTES
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.host_channel import Arena
@@ -87,7 +87,11 @@ class WarmCache:
             return None
         content = part.content
         try:
-            data = await content.read(*_span_of(segment, blocks))
+            if isinstance(content, OnDisk):
+                wanted = [_span_of(segment, adjacent) for adjacent, _ in runs_of(blocks)]
+                data = Scattered.of(await content.read_bytes(*_span_of(segment, blocks), wanted))
+            else:
+                data = await content.read(*_span_of(segment, blocks))
         except CopyLostError:
             return None
         due = checksums if must_verify else None
