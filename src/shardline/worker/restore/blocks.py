@@ -1,6 +1,6 @@
 """Copies restored blocks from the agent's window into the caller's state."""
 
-from collections.abc import Callable, Mapping, MutableMapping, MutableSequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, MutableMapping, MutableSequence
 from functools import partial
 from typing import Any
 
@@ -14,11 +14,11 @@ from shardline.native.copy import Copies
 from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import PER_RANK, Ints, Tensor, dot
 from shardline.plan.restore.pieces import PieceFinder, Pieces
-from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Placed, RestorePlan
+from shardline.protocol.agent_api import BlocksCopied, BlocksReady, Content, Loan, Placed, PlanId, RestorePlan
 from shardline.rpc.host_channel import SharedMemory
 from shardline.worker.devices import DeviceArray
 from shardline.worker.restore.aliases import Aliases, Filled, one_object_error
-from shardline.worker.restore.device_target import Borrow, DeviceTarget, OwnWindow, WindowLocks
+from shardline.worker.restore.device_target import DeviceTarget, OwnWindow, WindowLocks
 from shardline.worker.restore.fitting import Conversion, as_saved
 from shardline.worker.restore.lanes import LANES, Lane, run_in_lanes
 from shardline.worker.restore.loans import Borrower
@@ -26,6 +26,8 @@ from shardline.worker.restore.receipts import Receipts
 from shardline.worker.state import Box, FlatState, State, ValueRef, layout_of, locate
 
 _LANE_BYTES_MIN = MIB
+
+Answers = Iterable[tuple[Content, SharedMemory | None]]
 
 
 class RestoreTarget:
@@ -68,6 +70,7 @@ class RestoreTarget:
         self.layout, self._box_of_row = layout_of(flat.boxes, rank, is_restore=True)
         self._receipts = Receipts(len(self._box_of_row))
         self._borrower, self._own_window = Borrower(), OwnWindow()
+        self.answers_ahead: Callable[[], Answers] = list
         self.copied = self._receipts.runs
         """The worker's `Read` refers to this very list, so it is up to date when it is repeated to a new agent."""
 
@@ -117,9 +120,9 @@ class RestoreTarget:
             return
         self._receipts.add(fill)
 
-    def _borrow(self, fill: BlocksReady, borrow: Borrow) -> bool:
-        if not self._devices:
-            return borrow(self._copies, self._finder)
+    def _borrow(self, fill: BlocksReady, borrow: Callable[..., bool]) -> bool:
+        if not self._devices:  # A device's window holds only one loan.
+            return borrow(self._copies, self._finder, _loans_in(self.answers_ahead(), fill.plan))
         if (ranges := self._own_window.fill(fill, borrow, self._all_pieces)) is not None:
             self._copy_from(self._own_window.locks, ranges)
         return ranges is not None
@@ -209,6 +212,14 @@ class RestoreTarget:
             )
         ranks = range(saved_world_size) if self._must_merge(slot) else [rank]
         return [Box(slot.name, PER_RANK, (saved_world_size,), (each,), (1,), 0) for each in ranks]
+
+
+def _loans_in(answers: Answers, plan: PlanId) -> Iterator[tuple[Loan, SharedMemory]]:
+    """Up to the first other answer, which may keep a slot of the window from other workers."""
+    for content, file in answers:
+        if not (isinstance(content, BlocksReady) and content.plan == plan and content.loan and file):
+            return
+        yield content.loan, file
 
 
 def _read_as_saved(flat: FlatState, rank: int, saved: Mapping[str, Tensor]) -> list[Conversion]:

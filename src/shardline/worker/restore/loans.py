@@ -6,13 +6,16 @@ used. The file is read and not mapped, which costs no address space, and cannot 
 
 import contextlib
 import mmap
+from collections import deque
+from collections.abc import Iterable
 from functools import partial
+from itertools import takewhile
 
 import numpy as np
 
 from shardline import linux
 from shardline.format.segments import header_of
-from shardline.limits import BLOCK_BYTES
+from shardline.limits import BLOCK_BYTES, EXTENT_BLOCKS
 from shardline.native import direct_io
 from shardline.native.copy import Copies
 from shardline.native.library import pointer_to
@@ -27,6 +30,8 @@ _BLOCKS_MIN, _BLOCKS_MAX = 8, 64
 """Of one job. Fewer are not worth waking a thread for, and more would make a larger read than a disk gains by."""
 _BUFFER_BYTES = _BLOCKS_MAX * (BLOCK_BYTES + 3 * direct_io.PAGE_BYTES)
 
+Lent = tuple[Loan, SharedMemory]
+
 
 class Borrower:
     """One restore's use of loans. After one that it could not use, it declines all, since that one may have hung."""
@@ -34,26 +39,37 @@ class Borrower:
     def __init__(self) -> None:
         self._buffers: dict[int, memoryview] = {}
         self._has_declined = False
+        self._copied_early = deque[Loan]()
 
-    def copy(self, loan: Loan, file: SharedMemory, copies: Copies, finder: PieceFinder) -> bool:
-        """Return whether all blocks that these copies read from were intact. No byte of any other is copied."""
-        if self._has_declined or not loan.segment.has(loan.blocks):
+    def copy(
+        self, loan: Loan, file: SharedMemory, copies: Copies, finder: PieceFinder, later: Iterable[Lent] = ()
+    ) -> bool:
+        """Return whether all blocks that these copies read from were intact. No byte of any other is copied.
+
+        A worker's part of one loan is too small to keep a disk busy. So it also copies those that it will be given
+        next, until it has an extent's blocks.
+        """
+        if self._copied_early and self._copied_early.popleft() is loan:
+            return True
+        if self._has_declined or not _is_sound(loan):
             return False
-        numbers = np.array(loan.blocks, np.int64)
-        starts, positions = numbers * BLOCK_BYTES, np.arange(len(numbers)) * BLOCK_BYTES
-        addresses, sizes = loan.address + starts, np.minimum(loan.segment.size - starts, BLOCK_BYTES)
-        first, stop = finder.within_each(addresses, addresses + sizes)
-        checksums = np.frombuffer(loan.checksums, np.int64) if loan.places else 0 * numbers
-        blocks = np.array([numbers, addresses, sizes, positions, checksums, first, stop]).T[first < stop]
-        step = min(max(-(-len(blocks) // LANES), _BLOCKS_MIN), _BLOCKS_MAX)
-        if loan.places:
-            if (places := np.array(loan.places, np.int64))[:, 1].sum() != loan.segment.plain_size(loan.blocks):
-                return False
-            copy = partial(_from_arena, header_of(loan.segment), file, places, copies)
-        else:
-            copy = partial(self._from_segment, loan, file, copies)
-        jobs = [partial(copy, blocks[at : at + step]) for at in range(0, len(blocks), step)]
-        self._has_declined = not run_in_lanes(jobs, loan.seconds)
+        taken = [(loan, file, _blocks_of(loan, finder))]
+        count = len(taken[0][2])
+        for other, its_file in takewhile(lambda each: _is_sound(each[0]), later):
+            if count >= EXTENT_BLOCKS:
+                break
+            taken.append((other, its_file, blocks := _blocks_of(other, finder)))
+            count += len(blocks)
+        step = min(max(-(-count // LANES), _BLOCKS_MIN), _BLOCKS_MAX)
+        jobs = [
+            partial(_from_arena if each.places else self._from_segment, each, its_file, copies, blocks[at : at + step])
+            for each, its_file, blocks in taken
+            for at in range(0, len(blocks), step)
+        ]
+        self._has_declined = not run_in_lanes(
+            jobs, min(filter(None, (each[0].seconds for each in taken)), default=None)
+        )
+        self._copied_early = deque(() if self._has_declined else (each[0] for each in taken[1:]))
         return not self._has_declined
 
     def _from_segment(self, loan: Loan, file: SharedMemory, copies: Copies, blocks: Ints, lane: Lane) -> bool:
@@ -72,9 +88,26 @@ class Borrower:
             return copies.run_from_records(header_of(segment), blocks)
 
 
-def _from_arena(segment: bytes, arena: SharedMemory, places: Ints, copies: Copies, blocks: Ints, lane: Lane) -> bool:
+def _is_sound(loan: Loan) -> bool:
+    if not loan.segment.has(loan.blocks):
+        return False
+    return not loan.places or sum(size for _, size in loan.places) == loan.segment.plain_size(loan.blocks)
+
+
+def _blocks_of(loan: Loan, finder: PieceFinder) -> Ints:
+    """Those that this worker wants. native/loans.c has the columns."""
+    numbers = np.array(loan.blocks, np.int64)
+    starts, positions = numbers * BLOCK_BYTES, np.arange(len(numbers)) * BLOCK_BYTES
+    addresses, sizes = loan.address + starts, np.minimum(loan.segment.size - starts, BLOCK_BYTES)
+    first, stop = finder.within_each(addresses, addresses + sizes)
+    checksums = np.frombuffer(loan.checksums, np.int64) if loan.places else 0 * numbers
+    blocks: Ints = np.array([numbers, addresses, sizes, positions, checksums, first, stop]).T[first < stop]
+    return blocks
+
+
+def _from_arena(loan: Loan, arena: SharedMemory, copies: Copies, blocks: Ints, lane: Lane) -> bool:
     with lane.writing():
-        return copies.run_from_file(segment, blocks, arena.fd, places)
+        return copies.run_from_file(header_of(loan.segment), blocks, arena.fd, np.array(loan.places, np.int64))
 
 
 def _huge_buffer() -> memoryview:

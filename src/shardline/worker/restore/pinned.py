@@ -357,7 +357,7 @@ class Pinned:
         self._filled |= shapes
 
     def _read(self, target: RestoreTarget, is_aside: bool = False) -> None:
-        layout = pack_layout(target.layout)
+        layout, target.answers_ahead = pack_layout(target.layout), self._link.answers_ahead
         read = partial(api.Read, number=self.number, serial=self.serial, layout=layout, timeout=self._timeout)
         for content, memory in self._ask(partial(read, copied=target.copied, is_aside=is_aside, round=self.pin.round)):
             match content:
