@@ -1,22 +1,14 @@
 """Fetches from nodes that are joined in pairs."""
 
-import asyncio
 from random import Random
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from shardline import NotFoundError
-from shardline.format.records import SaveId
-from shardline.format.segments import Segment
 from shardline.limits import BLOCK_BYTES, MIB, SECTION_BYTES
 from shardline.plan.restore.fetches import Fetch, RunSet, plan_fetches, size_of
 from shardline.plan.restore.owners import DemandedRuns, no_partitions
 from shardline.plan.restore.pairs import in_pairs
-from shardline.protocol.restore_api import Placement
-from shardline.tiers.nodes.reader import SegmentReader
-from shardline.tiers.stats import NodeStats
 
 
 def fetches_of(mib: int, seed: int = 0) -> list[Fetch]:
@@ -60,26 +52,3 @@ def test_a_host_that_gets_most_from_other_hosts_keeps_all_its_streams() -> None:
 @pytest.mark.parametrize("mib", [0, 100, 4000])
 def test_a_tiny_restore_and_one_of_whole_sections_have_no_pairs(mib: int) -> None:
     assert in_pairs(fetches_of(mib), lambda _: True) is None
-
-
-def test_a_limit_keeps_the_reads_of_one_restore_to_a_few_buffers() -> None:
-    async def buffers_used_by(save: SaveId) -> int:
-        used.clear()
-        reads = (reader.read(save, placement, [0], memoryview(bytearray(100))) for _ in range(20))
-        await asyncio.gather(*reads, return_exceptions=True)
-        return len(used)
-
-    async def call(*_: object, into: memoryview, **__: object) -> None:
-        used.add(id(into.obj))
-        raise NotFoundError("A node does not have the fragment")
-
-    async def main() -> None:
-        with reader.counting(save := SaveId("run", 1), NodeStats()):
-            reader.limit(save, 5)
-            assert await buffers_used_by(save) == 5
-            assert await buffers_used_by(SaveId("run", 2)) == 8
-        assert await buffers_used_by(save) == 8
-
-    used, reader = set(), SegmentReader(SimpleNamespace(call=call))
-    placement = Placement(Segment(1, 100, 2, 1), [(1, "a"), (2, "b")])
-    asyncio.run(main())

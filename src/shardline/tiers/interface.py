@@ -52,9 +52,6 @@ class Reader(Protocol):
     def counting(self, save: SaveId, stats: NodeStats) -> AbstractContextManager[None]:
         """Count this save's reads in `stats` for the length of a restore."""
 
-    def limit(self, save: SaveId, at_once: int) -> None:
-        """Until `counting` ends, let only so many reads of this save from nodes have a buffer at once."""
-
     def is_restoring(self, save: SaveId) -> bool:
         """Whether they are being counted."""
 

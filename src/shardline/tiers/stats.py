@@ -1,6 +1,5 @@
 """Counts how each node served the requests of one save or restore."""
 
-import asyncio
 import contextlib
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -72,7 +71,6 @@ class CountingReader:
 
     def __init__(self) -> None:
         self._node_stats: dict[SaveId, NodeStats] = {}
-        self._limits: dict[SaveId, asyncio.Semaphore] = {}
 
     @contextlib.contextmanager
     def counting(self, save: SaveId, stats: NodeStats) -> Iterator[None]:
@@ -83,13 +81,6 @@ class CountingReader:
         finally:
             if self._node_stats.get(save) is stats:
                 del self._node_stats[save]
-            self._limits.pop(save, None)
-
-    def limit(self, save: SaveId, at_once: int) -> None:
-        self._limits.setdefault(save, asyncio.Semaphore(at_once))
-
-    def turn_for(self, save: SaveId) -> contextlib.AbstractAsyncContextManager[None]:
-        return self._limits.get(save) or contextlib.nullcontext()
 
     def is_restoring(self, save: SaveId) -> bool:
         """Whether this host's own restore of the save is still running."""

@@ -1,6 +1,6 @@
 """Joins a small restore's fetches from nodes in pairs, since each costs an agent's event loop several requests.
 
-The host then has half as many under way, so it needs no more memory. journal/fewer-requests.md has what that gains.
+A pair is no larger than the extent of a large restore. journal/fewer-requests.md has what that gains.
 """
 
 from collections.abc import Callable

@@ -53,7 +53,7 @@ class SegmentReader(CountingReader):
         """
         segment, damaged = placement.segment, list[tuple[int, str]]()
         holders = sorted(placement.holders, key=lambda holder: holder[1] in self._slow)
-        async with self.turn_for(save), self._buffers.borrow() as buffer:
+        async with self._buffers.borrow() as buffer:
             fetch = _Fetch(self, self._client, self.stats_of(save), save, segment, blocks, holders, buffer, out)
             try:
                 for enough in range(segment.k, segment.width + 1):
