@@ -86,7 +86,7 @@ def test_each_value_of_a_narrow_format_counts_as_numpy_has_it(dtype):
 def test_a_norm_neither_overflows_nor_underflows(dtype):
     info = ml_dtypes.finfo(dtype)
     values = float(info.max) / 1000, float(info.smallest_subnormal), 1.0, float(info.tiny), 1e-20, float(info.max) / 200
-    arrays = [np.full(10_000, each, dtype) for each in values]
+    arrays = [np.full(10_000, each, dtype) for each in (*values, 1e-25, 1e-30, float(info.tiny) / 8)]
     arrays.append(np.concatenate([arrays[3], arrays[4], arrays[1]]))
     for figures, array in zip(figures_of(arrays), arrays, strict=True):
         assert 0 < figures.norm < math.inf

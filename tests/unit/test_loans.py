@@ -35,10 +35,15 @@ def lent(blocks, draw):
 
 
 def borrow(loan, arena, start=0, stop=SEGMENT.size):
+    out, *target = target_for(start, stop)
+    return Borrower().copy(loan, arena.for_reading(), *target), out
+
+
+def target_for(start=0, stop=SEGMENT.size):
     out, one = np.zeros(SEGMENT.size, np.uint8), np.ones((1, 1), np.int64)
     pieces = Pieces(0 * one[0], 0 * one, (stop - start) * one, (ADDRESS + start) * one[0], one, one[0])
     copies = Copies(np.array([[ADDRESS + start, out.ctypes.data + start, stop - start]]))
-    return Borrower().copy(loan, arena.for_reading(), copies, PieceFinder(pieces)), out
+    return out, copies, PieceFinder(pieces)
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -111,6 +116,18 @@ def test_a_harmed_segment_is_declined_and_leaves_no_wrong_byte(harm, tmp_path):
     (tmp_path / "segment").write_bytes(records)
     is_intact, out = borrow(loan, file)
     assert not is_intact and ((out == data) | (out == 0)).all()
+
+
+@pytest.mark.parametrize("is_harmed", [False, True])
+def test_waiting_loans_are_copied_with_the_first_and_none_counts_unless_it_was_intact(is_harmed, tmp_path):
+    data, first, file = lent_from_a_folder(tmp_path, [0, 1], random.Random(0))
+    waiting = [(first, file), lent([2, 3], random.Random(0))[1:], (Loan(SEGMENT, ADDRESS, (4, 5)), file)]
+    waiting[1][1].view[0] ^= is_harmed
+    borrower, (out, *target) = Borrower(), target_for()
+    results = [borrower.copy(*waiting[0], *target, later=waiting[1:])]
+    assert ((out == data) | (is_harmed & (out == 0))).all()
+    results += [borrower.copy(*each, *target) for each in waiting[1:]]
+    assert results == [not is_harmed] * 3
 
 
 def test_a_read_that_hangs_is_declined_and_writes_nothing_when_it_ends(tmp_path, monkeypatch):
