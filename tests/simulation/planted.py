@@ -118,7 +118,7 @@ _SNAPSHOT_BUGS = {
     "late-commit-retires": Bug(
         "timer|went back to",
         "coordinator/launch/uploads.py",
-        {"(follows_a_failure or has_restored_since)": "follows_a_failure"},
+        {"follows_a_failure or has_restored_since": "follows_a_failure"},
     ),
     "restore-discards-snapshots": Bug(
         "fifth promise", "coordinator/records/rules/pins.py", {"if pin.is_rewind and not pin.is_fruitless:": "if True:"}
