@@ -215,7 +215,9 @@ def test_holders_that_call_but_reach_no_node_get_five_minutes():
 
 
 @pytest.mark.parametrize(("error", "step"), [(AuthenticationError("Expired."), 1), (StorageError("Full."), 3)])
-def test_a_bucket_that_refuses_the_holders_key_costs_the_snapshot_and_a_full_one_does_not(error, step, monkeypatch):
+def test_a_reader_gives_up_on_holders_whose_key_is_refused_and_nobody_on_a_full_bucket(error, step, monkeypatch):
+    """A restart would upload for those holders, as test_refused_writes.py shows."""
+
     async def script(story):
         async def put_or_refuse(connection, name, *rest):
             if "/saves/" in name and connection._process.machine != spare:
@@ -227,7 +229,7 @@ def test_a_bucket_that_refuses_the_holders_key_costs_the_snapshot_and_a_full_one
             put = _Connection.put
             patch.setattr(_Connection, "put", put_or_refuse)
             job.kill()
-            new = story.job(Action("restore"), hosts=[spare], **PATIENT)
+            new = story.job(Action("restore"), hosts=[spare], read_only=step == 1, **PATIENT)
             await asyncio.sleep(300)
             assert not new.is_over
             if step == 1:  # the checker cannot see that these hosts are shut out
