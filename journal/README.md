@@ -194,6 +194,9 @@ Each page records one design decision: the problem, the options that were tried 
 - [Disks and buckets at their speed](disks-at-their-speed.md)
 - [Are 512 nodes taken for down only because they share a machine?](512-nodes-on-one-machine.md)
 - [Planning a save of 660,000 names](660000-names.md)
+- [Planning by boxes, with names in columns](planning-by-boxes.md)
+- [A plan is made once](stored-plans.md)
+- [A worker reads the names that it asks about](names-by-pages.md)
 - [One agent of each group calls the leader](combiners.md)
 - [Real agents and real bytes at the full count](real-bytes-at-the-full-count.md)
 - [Where the time goes at the full count](where-the-time-goes.md)
