@@ -138,11 +138,23 @@ def test_an_agent_counts_the_arenas_that_its_workers_have(taken, free, budget, f
     asyncio.run(main())
 
 
+def test_the_agent_s_own_buffers_do_not_lower_the_footing() -> None:
+    async def main() -> None:
+        assert await footing_after_a_snapshot(saves := saves_of_rank_0(), 6) == (3, 3)
+        buffers = np.ones(64 * MIB, np.uint8)
+        with mock.patch.object(memory, "available_bytes", return_value=90 * MIB - buffers.nbytes):
+            saves.allowances.review()
+            await saves.allowances.grant(saves._members()[0], MIB)
+        assert saves.footing == Footing(3, 3)
+
+    asyncio.run(main())
+
+
 def test_the_footing_falls_for_good_when_the_trainer_grows_into_the_slack() -> None:
     async def main() -> None:
         saves = saves_of_rank_0()
         assert await footing_after_a_snapshot(saves, 6) == (3, 3)
-        for free, footing in (-0.1, Footing(3, 3)), (-32, Footing(1, 0)), (99, Footing(1, 0)):
+        for free, footing in (-0.1, Footing(3, 3)), (-49, Footing(1, 0)), (99, Footing(1, 0)):
             with mock.patch.object(memory, "available_bytes", return_value=memory.RESERVE_BYTES + free * MIB):
                 saves.allowances.review()
                 await saves.allowances.grant(saves._members()[0], MIB)

@@ -19,6 +19,7 @@ from shardline.protocol.agent_api import Allowance
 from shardline.protocol.coordinator_api import LaunchMember
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
+from shardline.runtime.memory import private_bytes
 from shardline.runtime.tasks import TaskScope
 
 log = logging.getLogger(__name__)
@@ -50,6 +51,8 @@ class Allowances:
         """It never rises, since a trainer that has needed the memory once may need it again at any moment."""
         self._measured_for = 0, 0
         """The share, and the bytes that other launches had."""
+        self._private_bytes = 0
+        """What the agent had when the footing was settled."""
         self._last_on_disk = -math.inf
         self._background = TaskScope()
         self._making_room: asyncio.Task[str] | None = None
@@ -71,7 +74,7 @@ class Allowances:
         if (rank := self._ranks.get(member.nonce)) and not rank.told:
             free = self._room.budget_left()
             with contextlib.suppress(OSError):  # The worker looks for itself too.
-                free = self._measure()
+                free, self._private_bytes = self._measure(), private_bytes()
             self._tell(rank, Allowance(self.footing, free / max(len(self._writers()), 1)))
 
     def note_shortage(self) -> None:
@@ -125,7 +128,7 @@ class Allowances:
         if not (share and taken):
             return math.inf
         to_come = footing.mirrors * share - self._mirror_bytes()  # It is negative while mirrors wait for the disk.
-        if (margin := memory.margin(taken)) < 0:
+        if (margin := memory.margin(taken, self._private_bytes)) < 0:
             self._fall_to(self._measure() + min(to_come, 0))
         elif margin < to_come + (share / 2 if footing.arenas == ARENAS else 0):  # The third gains little.
             self._fall_to((footing.arenas + footing.mirrors) * share - 1)
@@ -151,6 +154,7 @@ class Allowances:
 
     def _settle(self) -> bool:
         self._making_room, self._measured_for = None, self._circumstances()
+        self._private_bytes = private_bytes()
         self._decide()
         return True
 

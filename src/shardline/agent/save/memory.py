@@ -4,7 +4,7 @@ from shardline.agent.save import freeing
 from shardline.agent.save.folder import HostFolder
 from shardline.errors import StagingError
 from shardline.limits import MIB
-from shardline.runtime.memory import RESERVE_BYTES, available_bytes
+from shardline.runtime.memory import RESERVE_BYTES, available_bytes, private_bytes
 
 _SLACK = 1 / 16
 """Of the memory that is free, this much is left for the trainer to grow into, and for the agent's buffers."""
@@ -21,9 +21,13 @@ def room_with_slack(taken: int, folder: HostFolder | None) -> float:
     return min((room(None) + ours) * (1 - _SLACK), room(folder) + ours)
 
 
-def margin(taken: int) -> float:
-    """What is free beyond half of the slack that a launch with so much has left."""
-    return available_bytes() + freeing.pending_bytes() - (RESERVE_BYTES + taken * _SLACK) / 2
+def margin(taken: int, private_before: int) -> float:
+    """What is free beyond half of the slack that a launch with so much has left.
+
+    What the agent has taken since counts as free, as long as anything is. Its buffers are what the slack is for.
+    """
+    free, buffers = available_bytes() + freeing.pending_bytes(), max(private_bytes() - private_before, 0)
+    return min(free + buffers - (RESERVE_BYTES + taken * _SLACK) / 2, free - RESERVE_BYTES / 4)
 
 
 def require_room_for_mirror(size: int, folder: HostFolder | None) -> None:
