@@ -119,7 +119,7 @@ def little(site: Site) -> Iterator[Figures]:
 
 
 def kills(site: Site, frees: Sequence[float] = FREE, ways: Sequence[str] = WAYS) -> Iterator[Figures]:
-    """Short jobs with no caps. In "growth" the trainer takes half of the free memory later, a share in two seconds."""
+    """Short jobs into a folder. In "growth" the trainer takes half of the free memory later, a share in two seconds."""
     site = site._replace(step_seconds=0.3, disk_seconds=0)
     for free in frees:
         for way in ways:

@@ -61,7 +61,7 @@ def table(found: list[Figures], faster: float) -> str:
     text += line("Jobs with a process killed for memory", 0, lambda: kills(False), lambda: kills(True))
 
     inputs = {
-        "The stall, over a plain copy": measured(lambda: stall("memory"), 1.25),
+        "The stall, over a plain copy, but at least 1": measured(lambda: max(stall("memory"), 1), 1.25),
         "The same hosts: whole steps redone": measured(lambda: one("notice", "redone_steps"), 0),
         "... the restore (s)": measured(lambda: one("notice", "restore_seconds") * faster, TENANT.disk),
         "A restore from the bucket (s)": measured(lambda: one("little", "restore_seconds") * faster, TENANT.commit),
@@ -71,6 +71,7 @@ def table(found: list[Figures], faster: float) -> str:
     text += f"\nThe day is a model. These are assumed: {TENANT}\n"
     text += "".join(f"- {title}: {value:.3g}, {how}\n" for title, (value, how) in inputs.items())
     text += f"Stalls {day.stalls:.0f} s, redone work {day.redone:.0f} s, restores {day.restores:.0f} s.\n"
+    text += f"If `overlap` hid the whole copy, which is assumed, it would be {day.lost - day.stalls:.0f} s.\n"
     return text + f"Seconds lost a day: {day.lost:.0f}, against a goal of 1200."
 
 

@@ -140,7 +140,8 @@ def test_an_agent_counts_the_arenas_that_its_workers_have(taken, free, budget, f
 
 def test_the_agent_s_own_buffers_do_not_lower_the_footing() -> None:
     async def main() -> None:
-        assert await footing_after_a_snapshot(saves := saves_of_rank_0(), 6) == (3, 3)
+        saves = saves_of_rank_0()
+        assert await footing_after_a_snapshot(saves, 6) == (3, 3)
         buffers = np.ones(64 * MIB, np.uint8)
         with mock.patch.object(memory, "available_bytes", return_value=90 * MIB - buffers.nbytes):
             saves.allowances.review()

@@ -144,7 +144,7 @@ class Conversation:
                     call.still_waiting(StagingError(self._context.room.describe_spilling()))
                     obstacle, file = await self._allowances.grant(self._worker.member, ask.size)
                     self._blanks.top_up()
-                    call.answer(api.RoomMade(obstacle), file)
+                    call.answer(api.RoomMade(obstacle, self._context.room.bucket_bytes), file)
         except Exception as error:
             call.answer(Failure.of(as_shardline_error(error, "agent")))
 

@@ -113,7 +113,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     role = Agent(store, token, peer_listener, settings.warm, host, folders, offices, _open_archive)
     role.rack, role.key_loans, role.process = rack, key_loans, name_for_the_roll()
     role.wear.writes_a_day = settings.disk_writes
-    role.limit_memory(budget)
+    role.limit_memory(budget, is_bucket)
 
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)

@@ -63,9 +63,9 @@ def run_job(folder, way, free, share=SHARE, groups=2, growth=0, **variables):
 @pytest.mark.parametrize(
     ("way", "free", "variables", "outcome", "line"),
     [
-        ("snapshot", 4.7, {"SHARDLINE_SPILL_DIR": "/dev/shm"}, "held", ""),
-        ("overlap", 1.6, {}, "held", "so it uses its disk"),
-        ("snapshot", 1.6, {"SHARDLINE_SPILL_DIR": "/dev/shm"}, "staged", "no room to hold"),
+        ("snapshot", 4.8, {"SHARDLINE_SPILL_DIR": "/dev/shm"}, "held", ""),
+        ("overlap", 1.7, {}, "held", "so it uses its disk"),
+        ("snapshot", 1.7, {"SHARDLINE_SPILL_DIR": "/dev/shm"}, "staged", "no room to hold"),
         ("overlap", 0.6, {}, "held", "so it uses its disk"),
         ("save", 0.6, {}, "committed", ""),
     ],

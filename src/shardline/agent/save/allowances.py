@@ -186,7 +186,7 @@ class Allowances:
             rank.channel.send(allowance)
 
     def _measure(self) -> float:
-        return min(self._room.memory_for(self.taken), self._ceiling)
+        return min(self._room.memory_for(self.taken, self._share()), self._ceiling)
 
     def _circumstances(self) -> tuple[int, int]:
         return self._share(), self._room.bytes_taken() - self.taken

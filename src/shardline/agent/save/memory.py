@@ -15,10 +15,11 @@ def room(folder: HostFolder | None) -> float:
     return _room_and_remedy(folder)[0]
 
 
-def room_with_slack(taken: int, folder: HostFolder | None) -> float:
+def room_with_slack(taken: int, folder: HostFolder | None, buffer_bytes: int) -> float:
     """What a launch may take in all that has so much. Memory that is being freed counts, since arenas check again."""
     ours = taken + freeing.pending_bytes()
-    return min((room(None) + ours) * (1 - _SLACK), room(folder) + ours)
+    free = room(None) + ours
+    return min(free - max(free * _SLACK, buffer_bytes), room(folder) + ours)
 
 
 def margin(taken: int, private_before: int) -> float:

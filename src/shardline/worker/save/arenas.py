@@ -27,8 +27,6 @@ _PAGE_TABLES = 16 / 512
 """The agent maps the arenas of up to 16 ranks, and pays for that only as it reads them."""
 _SHARES = 128
 """A rank takes at most 1/128 of the free memory before it checks again, since other ranks count on it too."""
-_FREE_FOR_THE_DISK = 90 * MIB
-"""For the agent's buffers, and a section in the page cache. With 80 MiB, jobs were killed."""
 
 _page_locked: weakref.WeakSet[Arena] = weakref.WeakSet()
 
@@ -53,8 +51,6 @@ class ArenaFiles:
         self.slots = weakref.WeakSet["ArenaSlot"]()
         self.on_disk: SharedMemory | None = None
         """With this, the next arena is made on the disk."""
-        self.has_made_one = False
-        """From then on the agent may have taken its buffers, so that less is free."""
         self.blanks = deque[SharedMemory]()
         """Those in the agent's memory folder."""
         self._bytes_max = 0.0
@@ -251,11 +247,6 @@ class ArenaSlot:
 def _allocate(size: int, rank: int, files: ArenaFiles) -> Arena:
     file, files.on_disk = files.on_disk, None
     allowed = files.allowance.bytes_max - sum(each.size_in_memory for each in list(files.slots))
-    if file and not files.has_made_one and (available := available_bytes()) < _FREE_FOR_THE_DISK:
-        raise StagingError(
-            f"Rank {rank} finds only {max(available, 0) / MIB:,.0f} MiB of memory, and to save from the disk takes "
-            f"{_FREE_FOR_THE_DISK // MIB}. Give the job more memory."
-        )
     if not file:
         if size - _SPARE_BYTES > max(allowed, 0):
             raise NotAllowedError(
@@ -264,11 +255,9 @@ def _allocate(size: int, rank: int, files: ArenaFiles) -> Arena:
             )
         _require_room(size, 0, rank)
     try:
-        arena = DiskArena(file, size) if file else files.new_arena(size)
+        return DiskArena(file, size) if file else files.new_arena(size)
     except OSError as error:
         raise StagingError(f"{_describe_need(size, rank)}, and cannot get that memory: {error.strerror}.") from error
-    files.has_made_one = True
-    return arena
 
 
 def _require_room(size: int, touched: int, rank: int) -> float:

@@ -89,6 +89,7 @@ class Flights:
     """Other threads read this without the lock, so the list is replaced and never changed."""
 
     def __init__(self, arenas: Arenas) -> None:
+        self.has_staged = False
         self._arenas = arenas
         self._keeps_room_for_saves = False
         """Set once a save has found no arena. Where mirrors are slower than steps, every save would find none."""
@@ -152,6 +153,7 @@ class Flights:
 
     def move(self, flight: Flight, state: StateOnWorker) -> None:
         flight.state = transition(_NEXT, flight.state, state)
+        self.has_staged |= state is StateOnWorker.STAGED
         if state is StateOnWorker.ENDED:
             self._flights, flight.staged = [each for each in self._flights if each is not flight], None
         elif self._successor:

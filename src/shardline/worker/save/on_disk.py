@@ -15,13 +15,25 @@ from collections.abc import Iterator
 import numpy as np
 
 from shardline.errors import StagingError
+from shardline.limits import MIB
 from shardline.native.copy import Copies, catching_faults
 from shardline.rpc.host_channel import Arena, SharedMemory
+from shardline.runtime.memory import available_bytes
 from shardline.runtime.threads import start_daemon
 from shardline.worker.copy_thread import Latch
 
 _GENERATION = struct.Struct("q")
 _FLUSH_SECONDS = 0.005
+_FREE_BYTES_MIN = 90 * MIB
+"""For the agent's buffers, and a section in the page cache. With 80 MiB, jobs were killed."""
+
+
+def require_room_for_buffers(rank: int, bucket_bytes: int) -> None:
+    if (available := available_bytes()) < (needed := _FREE_BYTES_MIN + bucket_bytes):
+        raise StagingError(
+            f"Rank {rank} finds only {max(available, 0) / MIB:,.0f} MiB of memory, and to save from the disk takes "
+            f"{needed // MIB}. Give the job more memory."
+        )
 
 
 class DiskArena(Arena):
