@@ -104,9 +104,14 @@ async def keep_door(
     )
 
 
-async def hail(seat: Seat, seconds: float) -> Hailed:
+def visitor(seat: Seat) -> Client:
+    """With this, a hail and the knock after it cost the coordinator one handshake. The caller closes it."""
+    return Client(guest_token(seat.key))
+
+
+async def hail(seat: Seat, seconds: float, client: Client | None = None) -> Hailed:
     """Raise `UnavailableError` unless the coordinator is there."""
-    return await _ask(seat, Hail(seat.id), Hailed, seconds)
+    return await _ask(seat, Hail(seat.id), Hailed, seconds, client)
 
 
 async def name_successor(seat: Seat, token: str, successor: Seat, seconds: float) -> None:
@@ -114,10 +119,18 @@ async def name_successor(seat: Seat, token: str, successor: Seat, seconds: float
 
 
 async def lease(seat: Seat, request: Lease, seconds: float) -> Leased:
-    return await _ask(seat, request, Leased, seconds, reading_token(seat.secret, seat.key))
+    with contextlib.closing(Client(reading_token(seat.secret, seat.key))) as client:
+        return await _ask(seat, request, Leased, seconds, client)
 
 
-async def knock(objects: Objects, run: str, seat: Seat, seconds: float, background: TaskScope | None = None) -> str:
+async def knock(
+    objects: Objects,
+    run: str,
+    seat: Seat,
+    seconds: float,
+    background: TaskScope | None = None,
+    client: Client | None = None,
+) -> str:
     """Return the run's token. Any error but an `UnavailableError` is the storage's.
 
     A caller that lives on has the proof deleted in its `background`, since GCS makes that wait for a second.
@@ -131,7 +144,7 @@ async def knock(objects: Objects, run: str, seat: Seat, seconds: float, backgrou
     name = _proof_name(run, seat, _share_of(secret))
     await objects.create(name, _PROOF)
     try:
-        opened = await _ask(seat, Knock(_share_of(secret)), Opened, seconds)
+        opened = await _ask(seat, Knock(_share_of(secret)), Opened, seconds, client)
     finally:
         if background:
             background.spawn(delete())
@@ -145,8 +158,8 @@ async def require_write_access(objects: Objects, run: str) -> None:
     await objects.delete([name])
 
 
-async def _ask(seat: Seat, request: Message, reply_type: type[R], seconds: float, token: str = "") -> R:
-    with contextlib.closing(Client(token or guest_token(seat.key))) as client:
+async def _ask(seat: Seat, request: Message, reply_type: type[R], seconds: float, client: Client | None = None) -> R:
+    with contextlib.nullcontext(client) if client else contextlib.closing(visitor(seat)) as client:
         try:
             return await client.call(seat.door, request, reply_type, silence_seconds=seconds)
         except ShardlineError as error:  # another process may have the port by now, with another key or release

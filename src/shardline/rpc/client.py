@@ -293,6 +293,9 @@ class LeaderClient:
         if len(self._addresses) > 1:
             await run_all(map(beat, list(self._addresses)), at_once=len(self._addresses))
 
+    async def require_token(self) -> None:
+        """Raise unless `client` can call the launch's other hosts. Here it always can."""
+
     def doubt(self) -> None:
         """Another host says that the leader may have changed. Here the next call finds that out by itself."""
 

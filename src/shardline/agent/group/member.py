@@ -207,6 +207,7 @@ class GroupMember(LeaderClient):
         return _ITSELF
 
     async def _ask_the_leader(self, request: FindCombiner) -> Combining:
+        await self._leader.require_token()
         former, self._former = self._former, ""
         with contextlib.suppress(ShardlineError):
             if former:
