@@ -206,6 +206,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Where a restore and a commit wait](where-a-restore-waits.md)
 - [Fewer requests for the same memory](fewer-requests.md)
 - [What a host pays for each peer and request](what-a-host-pays-per-peer.md)
+- [Joins and restores of very large jobs](joins-and-restores-at-size.md)
 
 ## Testing and the tree
 

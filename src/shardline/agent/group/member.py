@@ -210,8 +210,8 @@ class GroupMember(LeaderClient):
         await self._leader.require_token()
         former, self._former = self._former, ""
         with contextlib.suppress(ShardlineError):
-            if former:
-                return await self.client.call(former, AskTheLeader(request), Combining)
+            if former and (named := await self.client.call(former, AskTheLeader(request), Combining)).address:
+                return named
         with in_a_crowd(self._world_size):
             return await self._leader.call(request, Combining)
 

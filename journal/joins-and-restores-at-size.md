@@ -1,0 +1,66 @@
+# Joins and restores of very large jobs
+
+## The problems
+
+At 4,096 hosts a restart cost the leader 36 s of CPU, and on real machines it lost 11 s to 10,000 connections. At the full count on one machine, restoring 2 GiB took 25 to 30 s.
+We logged every call and connection by its type, and sampled each process by its CPU clock. Unless a figure says otherwise, it is of one run on 4 cores of a busy machine.
+
+## Who connected to the leader
+
+| Who | Why | Now |
+|---|---|---|
+| Every host of a restart on another split, and to the standby too | A host asked its last combiner only if its group kept its number. `benchmarks.scale` keeps the hosts' ranks, so it never showed that. | The last combiner asks the leader for any group, once, and outlasts a takeover. |
+| The same hosts again | They gave up after 3 s in the kernel's queue. | They say that they can wait. |
+| Owners | One whose reader came before its own `Locate`, or that awaited the watermark, called the leader directly. | They go through the group. |
+| The leader, to each writer that was out of touch | It polled the warm caches, again every 10 s or more. That was 2,560 connections for 768 readers. | Combiners ask those that their group needs. |
+
+We read the first three from the code, since the real run kept no such count. In `fleet.py` with 32 hosts, a restart after the loss of a rack and the leader now sent 3 `WhichStore`, where each of its 24 hosts would have sent one or more.
+
+**A crowd waits in line** (`rpc/crowds.py`). In a first join no host knows another, so each needs one handshake. A host of a large launch sends one byte between the greeting and TLS, and the server takes four such handshakes in a pass.
+We rejected spreading the calls over a fixed time, which delays the spare hosts of every restart, and short first tries, whose abandoned handshakes are wasted just when the leader is busy.
+
+**In a bucket each host still has a handshake for each launch,** since it finds out for itself whether the coordinator answers, and fetches each new leader's token. A hail and its knock now share a connection.
+
+## The leader's part in a restore
+
+- **Combiners keep the header, the pages and the owners** (`agent/group/pages.py`). A request no longer lingers for 0.2 s to be batched. Each run of 64 pages has one combiner as its home, so a page leaves the leader once.
+  We chose that over reading from storage, since a held snapshot has no stored manifest, and a bucket adds its latency to each of a restore's three rounds of pages.
+- **`Progress` and the waits for the watermark merge** into one request a group (`agent/group/restoring.py`).
+- **A group's demands wait together, and all waits end at the same moments.** Hosts that first asked at different times thus come back in one batch.
+
+| For 3,072 readers before, and 1,536 afterwards | Before | After |
+|---|--:|--:|
+| Requests for the header, for each group | 20 | 1.3 |
+| Bytes of pages out of the leader, for each host (kB) | 110 | 3.9 |
+
+LEADER
+
+## What a restore's fixed cost was
+
+**Every rank read rank 0's entry of the tree by itself.** Ranks that came more than 0.05 s apart each made a whole restore of that one value: the header, two rounds of pages, a `Locate`, and the same few nodes or the one holder.
+With 48 hosts that was nine lookups a host in place of one, and three quarters of all requests to nodes. No host had its plan before 8 s of 21 had passed. Now a host makes such a read once, from its combiner, and repeats its answers (`agent/restore/asides.py`).
+
+That is also our best guess for the idle 3.9 s on real machines. Two lookups in a row had nine requests that could each linger for 0.2 s, and a poll of the warm caches. We have not run there again.
+
+**A host asked nearly every other for a little.** It made 266 requests to over 120 peers, since a request for whole blocks stayed within a section, and an even load needs every host to own something.
+Now hosts form teams, and each member relays one column of the hot blocks to its team (`plan/restore/relays.py`). One request brings the blocks of many sections.
+
+| The planner replayed for three of 384 hosts | Requests to owners and relays | Peers |
+|---|--:|--:|
+| Relaying whole partitions that have many readers | 215 to 232 | over 140 |
+| Relaying the stretches that have many readers | 39 to 45 | 39 to 40 |
+
+The first try failed because a partition mixes weights, which 192 hosts want, with slices of the optimizer, which few do. A relay also makes about 16 requests in its column.
+It takes in its whole column, here 15 MB, of which it wants half, and nodes get more and smaller requests. So relays are only for restores whose replies would be under 1 MiB, from 32 hosts on.
+
+| 256 ranks onto 384, 256 MiB, while sampled | Restore (s) | Agents' CPU (s) | Requests to nodes / to peers |
+|---|--:|--:|--:|
+| With the combiners' pages alone | 21.0 | 51.5 | 2,080 / 2,046 |
+| Reads aside made once, and no import of `numpy.ma` or `numpy.random` | 15.9 | 37.6 | 511 / 2,085 |
+| Relays, wide requests, and a cure of the pump's spinning on long messages | 16.0 | 34.9 | 1,017 / 1,460 |
+
+So at 48 hosts relays gain nothing that shows. They are for the full count.
+
+FULL
+
+Two thirds of the workers' CPU in such a restore prepares the next save, and we left that.
