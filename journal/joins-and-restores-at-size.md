@@ -19,7 +19,8 @@ We read the first three from the code, since the real run kept no such count. In
 **A crowd waits in line** (`rpc/crowds.py`). In a first join no host knows another, so each needs one handshake. A host of a large launch sends one byte between the greeting and TLS, and the server takes four such handshakes in a pass.
 We rejected spreading the calls over a fixed time, which delays the spare hosts of every restart, and short first tries, whose abandoned handshakes are wasted just when the leader is busy.
 
-**In a bucket each host still has a handshake for each launch,** since it finds out for itself whether the coordinator answers, and fetches each new leader's token. A hail and its knock now share a connection.
+**In a bucket each host still has a handshake for each launch,** since it finds out for itself whether the coordinator answers, and fetches each new leader's token. A hail and its knock now share a connection, and a host asks its last combiner only once it has the token.
+With 512 hosts that lost a rack and the leader, those two took the new leader's CPU for the join from 4.6 to 3.0 s, and its connections from about 2,000 to about 1,100.
 
 ## The leader's part in a restore
 
@@ -32,8 +33,6 @@ We rejected spreading the calls over a fixed time, which delays the spare hosts 
 |---|--:|--:|
 | Requests for the header, for each group | 20 | 1.3 |
 | Bytes of pages out of the leader, for each host (kB) | 110 | 3.9 |
-
-LEADER
 
 ## What a restore's fixed cost was
 
@@ -60,7 +59,5 @@ It takes in its whole column, here 15 MB, of which it wants half, and nodes get 
 | Relays, wide requests, and a cure of the pump's spinning on long messages | 16.0 | 34.9 | 1,017 / 1,460 |
 
 So at 48 hosts relays gain nothing that shows. They are for the full count.
-
-FULL
 
 Two thirds of the workers' CPU in such a restore prepares the next save, and we left that.

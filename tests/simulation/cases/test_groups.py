@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 
-from shardline.agent import server as agent
+from shardline.agent import conversation
 from shardline.agent.restore.host_restore import Reader
 from shardline.coordinator.launch.mirroring import Mirroring
 from shardline.coordinator.launch.parts import Parts
@@ -212,7 +212,7 @@ def test_only_combiners_fetch_what_all_hosts_read_aside(loses_a_combiner, monkey
         clusters.append(cluster)
         await asyncio.sleep(5)
         assert await outcomes(Job(cluster, history, MODEL, Program([Action("save")], 2)), 1) == ["committed"]
-        monkeypatch.setattr(agent, "Reader", lambda *arguments: Reader(*arguments[:-1], is_aside=True))
+        monkeypatch.setattr(conversation, "Reader", lambda *arguments: Reader(*arguments[:-1], is_aside=True))
         with among(cluster.taps, note):
             assert await step_of(start(cluster, history, [Action("restore")]), history, 20) == 1
         assert len(readers) > 3 if loses_a_combiner else len(readers) == 3
