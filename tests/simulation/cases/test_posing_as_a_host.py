@@ -49,7 +49,7 @@ def test_a_rescue_commits_no_mirror_that_another_job_has_sent(forgers_token: str
         (launch,) = partner._launches.values()
         (part,) = launch.saves.mirrors.parts
         begin = next(each for each in overheard if each.seal.summary.ranks == part.ranks)
-        seal, starts = begin.seal, _pieces(begin.seal.size)
+        seal, starts = begin.seal, _pieces(begin)
         pieces = {each: b"".join(part.sealed.content.views(each, starts.step)) for each in starts}
         wider = replace(seal, summary=replace(seal.summary, ranks=[*part.ranks, 9]))
 
