@@ -264,3 +264,15 @@ def test_a_held_snapshot_frees_the_last_before_any_rank_hears_of_it(footing: Foo
             assert [each.step for each in launches_on(cluster, "host0")[0].saves.own] == [step]
 
     play(script, shape_of(footing))
+
+
+@pytest.mark.parametrize("keeps_files", [False, True])
+@pytest.mark.parametrize("is_spent", [False, True])
+def test_a_new_agent_gives_the_only_arena_back(keeps_files: bool, is_spent: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        spend_budgets(cluster, cluster.hosts * is_spent)
+        await outcomes(job := start(cluster, history, snapshots(3, 5)), 1)
+        cluster.kill("agent@host1")
+        assert await outcomes(job, 3) == ["staged" if is_spent else "held"] * 3
+
+    play(script, shape_of(ONE_ARENA, keeps_files=keeps_files))

@@ -94,14 +94,14 @@ class Allowances:
         if not is_snapshot:
             return True
         if self._making_room:
-            return self._making_room.done() and self._settle()
+            return False
         if self._circumstances() == self._measured_for:
             return True
         has_grown = self._share() > self._measured_for[0]
         self._memory = self._measure() if has_grown else max(self._memory, self._measure())
         if has_grown and self._choose().arenas < ARENAS:
             self._making_room = self._background.spawn(self._make_room())
-            self._making_room.add_done_callback(lambda _: self._on_change())
+            self._making_room.add_done_callback(self._settle_with_room)
             return False
         return self._settle()
 
@@ -151,6 +151,12 @@ class Allowances:
             self._disk = self._disk or (await self._room.disk.nameless_file(folder))[1]
         self._memory = max(self._memory, self._measure())  # Ranks that are taking theirs make it look like less.
         return obstacle
+
+    def _settle_with_room(self, making: asyncio.Task[str]) -> None:
+        """This must not wait for the next snapshot, since a rank that has no arena left takes none."""
+        if not making.cancelled():
+            self._settle()
+            self._on_change()
 
     def _settle(self) -> bool:
         self._making_room, self._measured_for = None, self._circumstances()
