@@ -6,6 +6,7 @@ import os
 import pytest
 
 from shardline.agent.save.local_disk import STRANGERS_SECONDS
+from shardline.agent.save.upload import Uploader
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove, Rewind
 from simulation import history as record
@@ -158,6 +159,28 @@ def test_a_snapshot_that_stays_for_the_disk_s_sake_takes_no_arena_from_a_save():
         begin_ailment(cluster, "host0", "full")
         assert "skipped" not in await outcomes(job, 5)
 
+    play(script, shape())
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_a_commit_that_the_kill_has_cut_short_gives_way_to_the_newest_on_the_disks(changes_leader, monkeypatch):
+    async def write_slowly(*arguments):
+        await asyncio.sleep(20)
+        return await write(*arguments)
+
+    async def script(cluster, history):
+        await outcomes(job := start(cluster, history, [SAVE, Action("snapshot", 3), SNAPSHOT, FOR_GOOD], 2), 1)
+        monkeypatch.setattr(Uploader, "_write", write_slowly)
+        await outcomes(job, 3)
+        await asyncio.sleep(0.5)
+        assert complete_steps(cluster, job, cluster.hosts) == {2, 3}
+        kill_all(cluster, cluster.hosts)
+        if changes_leader:
+            change_leader(cluster)
+        new = start_on(cluster, history, MODEL, cluster.hosts, Program([Action("restore")], 3))
+        assert await step_of(new, history, 35) == 3
+
+    write = Uploader._write
     play(script, shape())
 
 

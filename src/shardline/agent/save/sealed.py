@@ -6,7 +6,7 @@ holder can supply the part, and whoever takes it can check it against what the o
 
 import os
 from bisect import bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import groupby
 from typing import Self
@@ -215,6 +215,15 @@ class SealedPart:
         is_read = isinstance(self.content, InFiles | OnDisk)
         at_once = lanes(_SECTIONS_AT_ONCE, SECTION_BYTES) if is_read else _SECTIONS_AT_ONCE
         return np.concatenate([np.zeros(0, np.uint64), *await run_all(sections, at_once)])
+
+    async def check(self, give_way: Callable[[], Awaitable[None]]) -> None:
+        """Raise unless it is intact. A restore needs the disk more, and checks what it reads itself."""
+        if not isinstance(self.content, OnDisk):
+            return self.require_intact(0, await self.take_checksums())
+        for address in range(0, self.seal.size, SECTION_BYTES):
+            await give_way()
+            self.require_intact(address, await self._checksum_section(address))
+        return None
 
     async def checksum(self, address: int, size: int) -> NDArray[np.uint64]:
         data = await self.read(address, size)
