@@ -63,6 +63,7 @@ class Measurement:
         self.leaders_killed = 0
         self._store, self._crowd, self._rest_seconds = store, crowd, rest_seconds
         self._step = 0
+        self._rate_at_rest = self._host_rate_at_rest = 0.0
         self._launches = itertools.count()
 
     def save(self, name: str, expected: str, later: int) -> None:
