@@ -35,6 +35,8 @@ def serve(host: str, store: str, conductor: tuple[str, int]) -> None:
             for rank in (rank for rank, name in enumerate(launch.hosts) if name == host):
                 if os.fork() == 0:
                     try:
+                        if disk := os.environ.get("SHARDLINE_LOCAL_DIR"):  # or one sort's agent would serve another's
+                            os.environ["SHARDLINE_LOCAL_DIR"] = f"{disk}/local{sort_of(launch.run)}"
                         _RANKS[sort_of(launch.run)](launch, rank, Line(conductor)).work(store)
                     finally:
                         os._exit(0)

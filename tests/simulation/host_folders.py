@@ -126,7 +126,7 @@ class _LocalFolder(_Folder):
 
     def _close_all(self) -> None:
         """The workers have descriptors of their own."""
-        for lock in list(self._open):
+        for lock in [each for each in self._open if each.fd >= 0]:
             os.close(lock.detach())
 
     def free_bytes(self) -> int:
