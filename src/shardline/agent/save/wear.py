@@ -10,7 +10,7 @@ from shardline.agent.save.folder import HostFolder
 from shardline.runtime import clock
 
 WRITES_A_DAY = 1.0
-"""How often the drive may be filled in a day. Drives for servers that mostly read are rated for this."""
+"""How often the drive may be filled in a day. Most are rated for at least this. See journal/parts-on-the-disk.md."""
 _DAY_SECONDS = 86_400.0
 _STORED_SECONDS_MIN = _DAY_SECONDS / 100
 """Less is not worth a file that would stay behind."""
