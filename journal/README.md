@@ -76,6 +76,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Hosts tell a new leader their past](hosts-tell-their-past.md)
 - [Staying within a host's memory](staging-memory.md)
 - [The agent's buffers and the memory that is free](buffers-and-free-memory.md)
+- [A host's footing](a-footing.md)
 - [Waiting for transfers to page-locked tensors](page-locked-tensors.md)
 - [One kept clone, and a hash on the device](a-kept-clone.md)
 - [Overlap without guesses](overlap-without-guesses.md)

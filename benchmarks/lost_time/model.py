@@ -187,12 +187,15 @@ TENANT = Tenant()
 def day_of_a_tenant(stall_ratio: float, same_hosts: Loss, download: float) -> Day:
     """Every restart also loses the half step that it cuts short, and its notice is too short for a commit.
 
+    The budget of writes is mostly spent, so a commit reads the one arena, and the snapshots meanwhile are skipped.
     What a rollback does again is the user's choice, so only its restore counts.
     """
     since_commit = TENANT.interval / 2 + TENANT.commit
-    redone = since_commit if same_hosts.redone is None else same_hosts.redone + TENANT.step / 2
+    skipped, steps = TENANT.commit // TENANT.step, TENANT.interval / TENANT.step
+    behind = TENANT.step * (1 / 2 + skipped * (skipped + 1) / 2 / steps)
+    redone = since_commit if same_hosts.redone is None else same_hosts.redone + behind
     return Day(
-        DAY / TENANT.step * TENANT.copy * stall_ratio,
+        DAY / TENANT.step * TENANT.copy * stall_ratio * (1 - skipped / steps),
         TENANT.same_hosts * redone + TENANT.other_hosts * since_commit,
         TENANT.same_hosts * same_hosts.restore + (TENANT.other_hosts + TENANT.rollbacks) * download,
     )

@@ -98,6 +98,9 @@ class _Rank:
     def is_ready(self, slot: int) -> bool:
         return True
 
+    def suits(self, slot: int, is_snapshot: bool) -> bool:
+        return True
+
     def is_misplaced(self, slot: int) -> bool:
         return False
 

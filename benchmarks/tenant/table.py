@@ -36,9 +36,14 @@ def table(found: list[Figures], faster: float) -> str:
     text = "\n| | Shardline | DCP's `async_save` | Goal |\n|---|---|---|---|\n"
     text += line("Shares for held snapshots, with no disk", 4, lambda: held_in(free=4.4))
     text += line(
-        "... with a disk", 1.2, lambda: held_in(free=1.2, has_disk=True), lambda: one("dcp", "peak_shares", free=1.2)
+        "... with a disk", 1.2, lambda: held_in(free=1.2, has_disk=True), lambda: one("dcp", "peak_shares", free=8)
     )
-    text += line("1.2 free: the stall, over a plain copy", 1.25, lambda: stall("memory"), lambda: stall("dcp"))
+    text += line(
+        "1.2 free: the stall, over a plain copy",
+        1.25,
+        lambda: stall("memory"),
+        lambda: "killed" if one("dcp", "kills", free=1.2) else stall("dcp"),
+    )
     for title, is_in_a_copy in ("... steps redone after a crash", False), ("... in the middle of a copy", True):
         figure = one("crash", "redone_steps", is_in_a_copy=is_in_a_copy) if _has(found, "crash") else ""
         text += line(title, "1, and two writes", figure.__str__)

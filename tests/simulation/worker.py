@@ -84,6 +84,9 @@ class _Arenas:
     def allow(self, allowance: api.Allowance) -> None:
         pass
 
+    def suits(self, slot: int, is_snapshot: bool) -> bool:
+        return True
+
     def is_misplaced(self, slot: int) -> bool:
         return False
 

@@ -7,10 +7,12 @@ import secrets
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 from cgroups import memory_group
 from harness import eventually
 
+from integration.save.test_memory import arenas_of
 from shardline.limits import MIB
 
 SHARE = 256 * MIB
@@ -90,6 +92,15 @@ def test_with_no_writes_left_a_state_that_fits_only_on_the_disk_skips_snapshots(
 def test_with_too_little_even_for_buffers_a_save_is_refused(tmp_path):
     with pytest.raises(AssertionError, match="to save from the disk takes"):
         run_job(tmp_path, "save", 0.25)
+
+
+def test_saves_that_stage_more_than_snapshots_keep_to_one_arena(healthy):
+    with healthy.launch(secrets.token_hex(8), 1) as job:
+        (ckpt,), before = job.ranks, arenas_of(os.getpid())
+        for step in range(1, 13):
+            call, size = (ckpt.save, 32 * MIB) if step % 4 == 0 else (ckpt.snapshot, MIB)
+            assert call(step, {"w": np.ones(size, np.uint8)}).wait(60).status in ("held", "committed")
+        assert sum(size > 16 * MIB for inode, size in arenas_of(os.getpid()).items() if inode not in before) == 1
 
 
 def test_a_trainer_that_grows_gets_memory_back(tmp_path):

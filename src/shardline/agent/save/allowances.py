@@ -89,7 +89,7 @@ class Allowances:
 
     def is_settled(self, sizes: Mapping[int, int], is_snapshot: bool) -> bool:
         """Hear what the ranks have staged. A snapshot must wait while dead jobs make room for a better footing."""
-        for rank in self._writers():
+        for rank in self._writers() if is_snapshot or not self._measured_for[0] else ():  # A save may stage more.
             rank.size = sizes.get(rank.member.rank, rank.size)
         if not is_snapshot:
             return True
@@ -108,6 +108,7 @@ class Allowances:
     async def grant(self, member: LaunchMember, size: int) -> tuple[str, SharedMemory | None]:
         """Answer a worker that has no room for an arena: what is in the way, and a file on the disk if one fits."""
         self._ranks[member.nonce].size = size
+        self._measured_for = self._measured_for[0], -1  # The next snapshot may be smaller again.
         obstacle = await self._make_room()
         self._decide()
         file, free = await self._room.disk.nameless_file(self._room.folders.spill)

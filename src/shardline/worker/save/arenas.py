@@ -128,6 +128,9 @@ class ArenaSlot:
     def is_misplaced(self) -> bool:
         return (arena := self._arena) is not None and arena.is_on_disk == self._files.allowance.footing.is_in_memory
 
+    def suits(self, size: int) -> bool:
+        return (arena := self._arena) is not None and size <= arena.capacity and not _is_too_large(arena, size)
+
     def ready_arena(self, size: int) -> Arena | None:
         """Return the arena if a copy of this size needs no change to the slot."""
         arena = self._arena
@@ -191,7 +194,7 @@ class ArenaSlot:
 
     def _will_do(self, arena: Arena, size: int) -> bool:
         """An arena that would end with the agent is replaced as soon as some agent offers a file."""
-        if self.may_be_too_large and 4 * (size + 2 * _SPARE_BYTES) < 3 * arena.capacity:
+        if self.may_be_too_large and _is_too_large(arena, size):
             return False
         has_name = arena.is_on_disk or (arena.is_file and os.fstat(arena.fd).st_nlink > 0)
         return arena.capacity >= size and (has_name or not self._files.has_file_for(size + _SPARE_BYTES))
@@ -242,6 +245,10 @@ class ArenaSlot:
         if self._is_touching:
             self._is_touching = False
             self._copy_thread.finish()
+
+
+def _is_too_large(arena: Arena, size: int) -> bool:
+    return 4 * (size + 2 * _SPARE_BYTES) < 3 * arena.capacity
 
 
 def _allocate(size: int, rank: int, files: ArenaFiles) -> Arena:

@@ -45,6 +45,9 @@ class Arenas(Protocol):
 
     def allow(self, allowance: Allowance) -> None: ...
 
+    def suits(self, slot: int, is_snapshot: bool) -> bool:
+        """Whether its size is right for such a call. Under DDP a save stages several times what a snapshot does."""
+
     def is_misplaced(self, slot: int) -> bool:
         """Whether it is in memory and belongs on the disk, or the other way round."""
 
@@ -121,9 +124,9 @@ class Flights:
         return all(each.slot != slot for each in self._in_arenas())
 
     def free_slots(self) -> list[int]:
-        """Those that may be used, best first. A rank cannot know why the leader keeps a snapshot that was replaced."""
-        slots = sorted(filter(self.is_free, range(ARENAS)), key=self._reluctance)
-        return slots[: max(self._arenas_max - len(self._in_arenas()), 0)]
+        """Those that may be used. A rank cannot know why the leader keeps a snapshot that was replaced."""
+        slots, count = list(filter(self.is_free, range(ARENAS))), max(self._arenas_max - len(self._in_arenas()), 0)
+        return slots if len(slots) <= count else sorted(slots, key=self._reluctance)[:count]
 
     def has_room(self) -> bool:
         return len(self._in_arenas()) - len(self._yielded()) < self._arenas_max
@@ -146,7 +149,7 @@ class Flights:
         if flight.attempt.is_snapshot and self._keeps_room_for_saves and len(slots) == 1:
             for pending in self.undecided()[:1] if not saving else ():
                 return f"step {pending.attempt.step} had no outcome yet, and the last arena is kept for a save."
-        flight.slot = slots[0]
+        flight.slot = min(slots, key=lambda slot: self._reluctance(slot, flight.attempt.is_snapshot))
         self._committed.pop(flight.slot, None)
         self._flights = [*self._flights, flight]
         return ""
@@ -212,7 +215,13 @@ class Flights:
         for slot in () if self._takes_no_more else sorted({*self.free_slots()} & {*range(1, count)}):
             self._arenas.reserve(slot)
 
-    def _reluctance(self, slot: int) -> tuple[bool, ...]:
-        """Prefer an arena that is ready, then one that no newer launch reads, then one without the last commit."""
+    def _reluctance(self, slot: int, is_snapshot: bool = True) -> tuple[bool, ...]:
+        """Prefer an arena that is ready, that no newer launch reads, that suits, and that lacks the last commit."""
         is_read = self._successor is not None and self._committed.get(slot) in self._successor.steps
-        return not self._arenas.is_ready(slot), is_read, [slot] == list(self._committed)[-1:]
+        arenas = self._arenas
+        return (
+            not arenas.is_ready(slot),
+            is_read,
+            not arenas.suits(slot, is_snapshot),
+            [slot] == list(self._committed)[-1:],
+        )
