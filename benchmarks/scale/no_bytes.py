@@ -4,7 +4,6 @@ Arenas have their real sizes, but no page of them is used. A mirror is its first
 file on each node or in the bucket, which lists that part's fragments for it. A restore ends with its plan.
 """
 
-import math
 import os
 from collections.abc import Iterable
 from functools import lru_cache
@@ -58,8 +57,8 @@ def change_agents(nodes: list[Path]) -> None:
         "agent.save.host_layout.HostLayout.batches": lambda *_: [],
         "agent.save.mirror._pieces": lambda _: range(0),
         "agent.save.mirror.BLOCK_BYTES": 1 << 50,
-        "agent.save.memory.available_bytes": lambda: math.inf,
-        "agent.save.warm_cache.available_bytes": lambda: math.inf,
+        "agent.save.memory.available_bytes": lambda: 1 << 60,
+        "agent.save.warm_cache.available_bytes": lambda: 1 << 60,
         "agent.restore.host_restore.HostRestore._deliver_round": _nothing,
         "agent.restore.sources.BlockFetcher._read_ahead": _nothing,
     }.items():
