@@ -200,6 +200,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [A plan is made once](stored-plans.md)
 - [A worker reads the names that it asks about](names-by-pages.md)
 - [One agent of each group calls the leader](combiners.md)
+- [A combiner merges](summaries.md)
 - [Real agents and real bytes at the full count](real-bytes-at-the-full-count.md)
 - [Where the time goes at the full count](where-the-time-goes.md)
 - [The pump, loans and huge pages](the-pump.md)

@@ -66,7 +66,7 @@ Two tries failed:
 - At first a batch waited for its pass without a bound. A first start then took 36 to 64 s in place of 10 to 14, and in two runs of three the standby seems to have taken over. Passes are slow while thousands of hosts connect, so the batches probably timed out. They now wait 0.2 s at most.
 - At first a commit still awaited the plan in the launch's loop, and the leader's death cost 18 s in the one valid run. In this benchmark a commit is usually open at that moment.
 
-I did not build combiners that merge equal reports. Hardly any are equal, since each has its own layout, tally, seal and workers' silences, and the rules need those for each host.
+I did not build combiners that merge equal reports, which [came later](summaries.md). Hardly any are equal, since each has its own layout, tally, seal and workers' silences, and the rules need those for each host.
 
 ## A first join that collapsed
 
