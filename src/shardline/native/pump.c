@@ -263,6 +263,15 @@ int shake_hands(Link *link) {
     return finish(link, openssl.SSL_get_error(link->session, result) != WANT_READ ? TLS_FAILED : error ? error : EAGAIN);
 }
 
+/* On a slow link each packet would wake the thread. OpenSSL may hold a record's bytes of those that are left. */
+static int wait_for(short event, const Link *link, const Flow *flow, int wait_ms) {
+    const int usual = 1, least = smaller(flow->left - RECORD_BYTES, SLICE_BYTES), is_raised = event == POLLIN && least > usual;
+    if (is_raised) setsockopt(link->socket, SOL_SOCKET, SO_RCVLOWAT, &least, sizeof least);
+    const int is_ready = poll(&(struct pollfd){link->socket, event, 0}, 1, wait_ms) > 0;
+    if (is_raised) setsockopt(link->socket, SOL_SOCKET, SO_RCVLOWAT, &usual, sizeof usual);
+    return is_ready || is_raised;
+}
+
 static int keep_moving(int (*step)(Link *, Flow *), short event, Link *link, Flow *flow, int patience_ms) {
     int64_t give_up = milliseconds() + patience_ms, brisk = flow->left - BRISK_BYTES;
     while (flow->left || (event == POLLOUT && link->filled)) {
@@ -270,7 +279,7 @@ static int keep_moving(int (*step)(Link *, Flow *), short event, Link *link, Flo
         if (flow->left <= brisk) give_up = milliseconds() + patience_ms, brisk = flow->left - BRISK_BYTES;
         if (!error) continue;
         int64_t wait = give_up - milliseconds();
-        if (error != EAGAIN || wait <= 0 || poll(&(struct pollfd){link->socket, event, 0}, 1, wait) <= 0) return error;
+        if (error != EAGAIN || wait <= 0 || !wait_for(event, link, flow, wait)) return error;
     }
     return 0;
 }
