@@ -231,9 +231,10 @@ class Connection:
         pump.take(self._ahead)
         if pump.left >= BULK_BYTES:
             self._stop_listening()
-        while pump.left and not await self._turn(pump):
-            self._stop_listening()
-            await self._until_ready(select.POLLIN)
+        while (left := pump.left) and not await self._turn(pump):
+            if not BULK_BYTES <= pump.left < left:  # While bytes keep coming, the next turn waits for them itself.
+                self._stop_listening()
+                await self._until_ready(select.POLLIN)
 
     async def _pump_out(self, pump: Outflow) -> None:
         while not await self._turn(pump):
