@@ -206,6 +206,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [The pump, loans and huge pages](the-pump.md)
 - [A resume, from the constructor to the last byte](a-quicker-resume.md)
 - [Timing the landed code, and what became slower](timing-the-landed-code.md)
+- [Following the waits of commits and restores](following-the-waits.md)
 - [Where a restore and a commit wait](where-a-restore-waits.md)
 - [Fewer requests for the same memory](fewer-requests.md)
 - [What a host pays for each peer and request](what-a-host-pays-per-peer.md)

@@ -128,6 +128,27 @@ def test_a_record_that_crawls_is_no_silence():
     asyncio.run(main())
 
 
+def test_a_large_payload_that_crawls_is_no_silence():
+    """A pump waits for a whole slice, but the event loop must wake for any byte."""
+
+    async def main():
+        with connected() as (near, far):
+            await secure(near, far, is_clear=True)
+            far.silence_seconds, far.unread, before = 20, LARGE, far.bytes_moved()
+            receiving = asyncio.create_task(far.receive_payload(into := memoryview(bytearray(LARGE))))
+            for count in range(1, 4):
+                near._stream.socket.send(b"\1")
+                async with asyncio.timeout(10):
+                    while far.bytes_moved() < before + count:
+                        await asyncio.sleep(0.01)
+            await asyncio.get_running_loop().sock_sendall(near._stream.socket, b"\1" * (LARGE - 3))
+            await receiving
+            assert bytes(into) == b"\1" * LARGE
+            assert far._stream.socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) == 1
+
+    asyncio.run(main())
+
+
 def test_a_message_whose_sending_is_cancelled_still_arrives_whole():
     """A keepalive may be cancelled while the socket is full."""
 
