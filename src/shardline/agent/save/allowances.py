@@ -140,8 +140,9 @@ class Allowances:
 
     def _fall_to(self, ceiling: float) -> None:
         if ceiling < self._ceiling:
-            before, self._ceiling, self._memory = self._choose(), ceiling, self._memory or ceiling
-            if self._choose() != before:
+            self._memory = self._memory or self._measure()
+            self._ceiling = ceiling
+            if self._choose() != self.footing:
                 self._background.spawn(self._make_room()).add_done_callback(lambda _: self._decide())
             if self._choose().arenas:  # otherwise it takes the disk to tell
                 self._decide()
@@ -193,7 +194,7 @@ class Allowances:
             rank.channel.send(allowance)
 
     def _measure(self) -> float:
-        return min(self._room.memory_for(self.taken, self._share()), self._ceiling)
+        return min(self._room.memory_for(self.taken, self._share() or math.inf), self._ceiling)
 
     def _circumstances(self) -> tuple[int, int]:
         return self._share(), self._room.bytes_taken() - self.taken
