@@ -49,7 +49,7 @@ With 0.4 shares free, a commit of 900 MB a host took 1.48 times as long as plain
 A trainer that took half of the free memory in two seconds then lived, from 1.6 to 8 shares. The footing never rises again after that, since the trainer's peak may come with every step.
 One that takes the whole slack at once is still killed. Only memory that the kernel can drop would cure that, and shared memory has no such kind.
 
-Two agents under one limit both plan with all of it. Each now checks as it takes a mirror's pages, and both step down.
+Two agents under one limit both plan with all of it. Each now checks as it takes a mirror's pages, and both step down. That held from 1.3 to 8 shares of 256 MiB. With 1.2 the first arenas left 100 MiB for two agents' buffers, and a process was killed in both runs. With shares of 600 MiB none was.
 
 ## Saves under DDP
 
