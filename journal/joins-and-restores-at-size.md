@@ -34,6 +34,9 @@ With 512 hosts that lost a rack and the leader, those two took the new leader's 
 | Requests for the header, for each group | 20 | 1.3 |
 | Bytes of pages out of the leader, for each host (kB) | 110 | 3.9 |
 
+At a quarter of the size (`--writers 4096 --names 165000 --readers 3072`), the join and the restore cost the leader 39.3 s before and 8.3 s afterwards, and lasted 189 and 69 s. Most of either figure follows that time, which the hosts' crowded cores set.
+That includes the merged watches and the cure of the pump's spinning, which we did not time apart. Another job's slowest answer fell from 0.45 to 0.03 s.
+
 ## What a restore's fixed cost was
 
 **Every rank read rank 0's entry of the tree by itself.** Ranks that came more than 0.05 s apart each made a whole restore of that one value: the header, two rounds of pages, a `Locate`, and the same few nodes or the one holder.
@@ -59,5 +62,8 @@ It takes in its whole column, here 15 MB, of which it wants half, and nodes get 
 | Relays, wide requests, and a cure of the pump's spinning on long messages | 16.0 | 34.9 | 1,017 / 1,460 |
 
 So at 48 hosts relays gain nothing that shows. They are for the full count.
+
+**At the full count the restore has not been halved.** On a machine whose host took cores away, cfad3e46 restored 3,072 ranks in 32.7 and 28.7 s, for 590 and 531 s of the agents' CPU, and rows as columns in 37.2 s. Storage was read once, and the busiest server had 1.42 times the mean.
+The old code did not finish there within our limit, while the host took far more. So those runs compare nothing.
 
 Two thirds of the workers' CPU in such a restore prepares the next save, and we left that.
