@@ -120,7 +120,7 @@ class DiskCopy:
         copy.home, copy.content = home, content
         return copy
 
-    async def create(self, folder: HostFolder, size: int) -> None:
+    async def create(self, folder: HostFolder, size: int, is_budgeted: bool = True) -> None:
         def create() -> int:
             if size > folder.free_bytes():  # other programs need that disk too, so do not fill it in vain
                 raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
@@ -133,8 +133,10 @@ class DiskCopy:
             return shutil.disk_usage(home.path).total
 
         self._is_removed |= self._disk.is_hung  # Nothing is made then, so no removal need queue behind that call.
-        self._disk.wear.add(size, await self._change(create))
-        self._disk.begin(self._disk.wear.store)
+        drive_bytes = await self._change(create)
+        if is_budgeted:
+            self._disk.wear.add(size, drive_bytes)
+            self._disk.begin(self._disk.wear.store)
 
     async def write(self, address: int, size: int, buffer: memoryview) -> None:
         """The buffer is aligned, and has room for whole pages."""

@@ -107,11 +107,14 @@ class Mover:
             self._describe_anew(part)
 
     async def spill(self, part: HostSaveState, folder: HostFolder) -> None:
-        """Move a dead job's packed part to the disk. This ends early if it is sealed or dropped meanwhile."""
+        """Move a dead job's packed part to the disk. This ends early if it is sealed or dropped meanwhile.
+
+        The budget of writes is for running jobs, and the spill folder may be on another drive than theirs.
+        """
         if part.writing:
             await asyncio.wait([part.writing])
         if not part.disk_copy and part.can_be_spilled:
-            part.writing = task = asyncio.create_task(self._write(part, folder))
+            part.writing = task = asyncio.create_task(self._write(part, folder, is_budgeted=False))
             try:
                 await asyncio.wait([task])
                 if not task.cancelled():
@@ -196,7 +199,7 @@ class Mover:
 
         part.writing = self._background.spawn(run())
 
-    async def _write(self, part: HostSaveState, folder: HostFolder) -> None:
+    async def _write(self, part: HostSaveState, folder: HostFolder, is_budgeted: bool = True) -> None:
         """One that is not sealed gets its description later. Until then it ends with this agent, as arenas do."""
         if sealed := part.sealed:
             source = sealed.content
@@ -207,7 +210,7 @@ class Mover:
         try:
             if not isinstance(source, InMemory):
                 raise CopyLostError("Its bytes are gone.")
-            await copy.create(folder, source.size)
+            await copy.create(folder, source.size, is_budgeted)
             await copy.fill(source)
             if sealed:
                 await self._describe(part, copy)
