@@ -40,6 +40,23 @@ A drill then kills a job, reads the disks itself, and demands that step of the r
 - A snapshot that stayed only for the disk's sake kept a worker's arena while a later one was in flight, so a `save` was skipped. A worker now protects only its newest.
 - The heir of a fenced launch stayed for as long as that launch's dead pin did.
 
+## Measurements
+
+`python -m benchmarks.tenant --rows notice killed evicted --faster 30 --megabytes 200` ran once, beside the simulator on four cores. A step takes 4 s, the bucket needs 12.5 s for a commit, and a disk 0.9 s for a share. The new pods have other names and addresses, and each has the other's disk.
+
+| Ending, with 1.2 shares free unless it says otherwise | Steps redone | Restore, in s |
+|---|---|---|
+| SIGTERM with 1 s of notice | 0 | 35.9 |
+| The same, and the restart asks for `"held"` | 0 | 10.4 |
+| All is killed, with `"held"` | 0 | 7.5 |
+| The same with 8 shares free | 1 | 7.3 |
+| SIGTERM with 30 s, no local folder, and other hosts | 1 | 77.4 |
+
+Each restore includes 3 s for two hails of the dead coordinator. The first waited for two commits, since the old job had begun that of the step before. The new leader now turns to the newest that is on the disks. The check of found parts also shared the disk with the restore, and now gives way to it.
+In the last row the notice came before the newest snapshot was held. The one before it was committed first, the time ran out in the second commit, and the restart gave the dead hosts their minute.
+
+**A plain restore still waits for the snapshot's commit,** which takes the tenant 374 s. Only `"held"` returns once the disks are read.
+
 ## What it does not do
 
 - A write to a slow disk keeps one arena, as an upload does. While both are under way, later snapshots are skipped. Ending the write instead would leave the disk a whole commit behind.
