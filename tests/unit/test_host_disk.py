@@ -57,3 +57,19 @@ def test_a_reader_of_a_few_blocks_gets_them_and_the_disk_reads_no_others(tmp_pat
     os.truncate(path, size - 1)
     with pytest.raises(CopyLostError, match="cut short"):
         asyncio.run(read())
+
+
+def test_a_read_that_hangs_can_be_cancelled(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def main() -> None:
+        reading = asyncio.create_task(content.read(0, 1))
+        await asyncio.sleep(0.01)
+        reading.cancel()
+        await asyncio.wait([reading], timeout=5)
+        was_cancelled = reading.cancelled()
+        is_mended.set()
+        assert was_cancelled
+
+    (path := tmp_path / "bytes").write_bytes(b"1")
+    content, is_mended = OnDisk(SharedMemory(os.open(path, os.O_RDONLY)), np.array([[0, 0, 1]])), threading.Event()
+    monkeypatch.setattr(os, "preadv", lambda *_: is_mended.wait())
+    asyncio.run(main())

@@ -4,6 +4,7 @@ The owner's arenas, the partner's mirror, a spilled file and every upload have t
 holder can supply the part, and whoever takes it can check it against what the owner staged.
 """
 
+import asyncio
 import os
 from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterator, Sequence
@@ -27,6 +28,7 @@ from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime.buffers import for_a_disk
 from shardline.runtime.memory import lanes
 from shardline.runtime.tasks import in_thread, maybe_in_thread, run_all
+from shardline.runtime.threads import ThreadPool
 
 TAKEN = "A worker has written to the arena of this snapshot."
 _SECTIONS_AT_ONCE = 8
@@ -35,6 +37,8 @@ _GATHERED_BYTES = 32 * KIB
 """Copying fewer bytes than this costs less than sending them from where they are."""
 _GAP_BYTES_MAX = 256 * KIB
 """Reading through a smaller gap costs a disk less than another request does."""
+_readers = ThreadPool(2 * _SECTIONS_AT_ONCE)
+"""A disk that hangs must take no other work's threads, and a read that is cancelled does not wait for it."""
 
 
 class CopyLostError(DataLossError):
@@ -167,7 +171,7 @@ class OnDisk:
             return buffer[head : head + size]
 
         try:
-            data = await in_thread(read_runs)
+            data = await asyncio.get_running_loop().run_in_executor(_readers, read_runs)
         except OSError as error:
             raise CopyLostError(f"Its copy on the host's disk cannot be read: {error.strerror}.") from None
         if len(data) < size:
