@@ -33,7 +33,15 @@ A commit must name them in its warnings, so once they have differed, reports of 
 
 ## What it gained
 
-These are runs on four cores of a busy machine.
+These are runs on four cores of an overloaded machine, with 4,096 ranks in 16 groups. Each cell is one run's median. The later code has other changes too, and a phase lasted longer under load, so the figures in brackets, which are beyond the CPU at rest, say more.
+
+| The leader's CPU | 256 hosts: before | ... after | 1,024 hosts: before | ... after |
+|---|--:|--:|--:|--:|
+| A snapshot (s) | 0.18 (0.08) | 0.21 (0.05) | 0.37 (0.18) | 0.24 (0.09), 0.37 (0.15) |
+| A later commit (s) | 0.46 (0.22) | 0.40 (0.16) | 1.5 (1.2) | 0.49 (0.27), and 3.8 (2.3) while starved of cores |
+| At rest (cores) | 0.060 | 0.059 | 0.076 | 0.061, 0.063 |
+
+So the cost at rest no longer follows the hosts, and that of a snapshot still does in part. With 8 hosts and no groups, a snapshot cost 0.054 s before and after, and was held after 21 and 23 ms before, and 24 and 25 ms after.
 
 | Change, by itself | Before | After |
 |---|--:|--:|
