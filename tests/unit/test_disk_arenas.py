@@ -20,7 +20,7 @@ from shardline.worker.save.written import PageWatch
 @pytest.fixture
 def stager(tmp_path):
     stager = Stager(0, 1, thread := CopyThread())
-    stager.files.on_disk = SharedMemory(os.open(tmp_path / "arena", os.O_RDWR | os.O_CREAT))
+    stager.offer_file(0, SharedMemory(os.open(tmp_path / "arena", os.O_RDWR | os.O_CREAT)))
     yield stager
     stager.release()
     thread.close()
@@ -42,6 +42,12 @@ def test_rot_between_the_copy_and_the_checksums_is_noticed(stager, overlap):
     seen.view[5000] ^= 1
     with pytest.raises(CopyLostError, match="damaged"):
         asyncio.run(require_digest(seen, copy.arena.digest))
+
+
+def test_another_slot_that_is_reserved_meanwhile_leaves_the_file_alone(stager):
+    assert not stager.plan(state_of(1), 1, slot=2).arena.is_on_disk
+    stager.reserve(1)
+    assert stager.plan(state_of(1), 1).arena.is_on_disk
 
 
 def test_a_disk_that_fails_raises_no_signal(stager):

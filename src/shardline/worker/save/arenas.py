@@ -49,8 +49,6 @@ class ArenaFiles:
     def __init__(self) -> None:
         self.allowance = Allowance(Footing(), math.inf)
         self.slots = weakref.WeakSet["ArenaSlot"]()
-        self.on_disk: SharedMemory | None = None
-        """With this, the next arena is made on the disk."""
         self.blanks = deque[SharedMemory]()
         """Those in the agent's memory folder."""
         self._bytes_max = 0.0
@@ -108,6 +106,8 @@ class ArenaSlot:
         self._awaits_lock = False
         self._copy_thread = copy_thread
         self._has_own_copy_thread = False
+        self.file_on_disk: SharedMemory | None = None
+        """With this, the slot's next arena is made on the disk."""
         self.may_be_too_large = False
         """If so, the arena is replaced by the first copy that leaves a quarter of it unused."""
 
@@ -188,7 +188,8 @@ class ArenaSlot:
             if self.may_be_too_large:
                 self.free()  # The agent may have it mapped for long.
             self._arena = arena = None
-            arena = _allocate(size + _SPARE_BYTES, self._rank, self._files)
+            file, self.file_on_disk = self.file_on_disk, None
+            arena = _allocate(size + _SPARE_BYTES, self._rank, self._files, file)
             self._arena, self._touched_bytes, self.may_be_too_large = arena, arena.capacity * arena.is_on_disk, False
         return arena
 
@@ -251,8 +252,7 @@ def _is_too_large(arena: Arena, size: int) -> bool:
     return 4 * (size + 2 * _SPARE_BYTES) < 3 * arena.capacity
 
 
-def _allocate(size: int, rank: int, files: ArenaFiles) -> Arena:
-    file, files.on_disk = files.on_disk, None
+def _allocate(size: int, rank: int, files: ArenaFiles, file: SharedMemory | None) -> Arena:
     allowed = files.allowance.bytes_max - sum(each.size_in_memory for each in list(files.slots))
     if not file:
         if size - _SPARE_BYTES > max(allowed, 0):
