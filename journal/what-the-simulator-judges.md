@@ -98,7 +98,7 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | catalog lost under a snapshot | A commit out of order, but never a restart from an older step | It covers only what began before the loss. |
 | snapshot kept for an operator | A dead job's snapshot that stays in memory, since its commit would replace a kept step | The agent's ten minutes are over. |
 | first commit of a job that has taken over | The commit of a snapshot from before a restore | It covers [one commit that the job owes](replaced-tests/a-takeovers-first-commit.md), and only if those restores have named a step, or returned that snapshot or a later one. |
-| skip while a local disk and an upload have an arena each | A skip with no snapshot in flight | That write or that upload ends on the rank's host. |
+| skip while a local disk and an upload have an arena each | A skip with no snapshot in flight | The rank's host has stopped writing a replaced snapshot. |
 | skip after a mirror that failed | A skip with no snapshot in flight | A later snapshot is held. |
 | a silent host has not sealed the last snapshot | A skipped snapshot or save | The rank's last snapshot must have waited 5 s for "staged", and another rank must not have heard that yet. It ends 1 s after that rank does. |
 | snapshot kept while a lost host may return | Memory that is not given back | The missing part is back. If the snapshot was never whole, also once 35 s have passed beyond ten minutes, or beyond the job's `save_deadline` if that is longer. |
