@@ -1,7 +1,7 @@
 # Following the waits of commits and restores
 
 [The last timings](timing-the-landed-code.md) left two regressions and a dozen misses, with guesses for causes. This time a hook in every process logged when each of some twenty functions began and ended, beside the disk's counters. The scripts are in `trial/` of 63af38b8.
-Times are in ms. Unless a figure says *busy*, it is from an idle EPYC VM with 32 cores, and the ways took turns in the same workers.
+Times are in ms. Unless a figure says *busy*, it is from an idle EPYC VM with 32 cores, in one sitting with the hook on. The two ways of hashing and of taking loans took turns in the same workers.
 
 ## What each change gains
 
@@ -25,7 +25,7 @@ Times are in ms. Unless a figure says *busy*, it is from an idle EPYC VM with 32
 
 **Pairs** were held to five reads, to spare buffers that a read from healthy nodes no longer uses. The disk had 2.7 GB/s, since a read spent only 33 of its 77 ms there. The limit had come back along with [the eight streams](encrypted-by-default.md#eight-streams-again), and that page's trial had 1,423 with eight slots. The window of such a restore can now take 384 MiB in place of 160, as that of a larger one does.
 
-**A snapshot's CPU at the full count** was measured on links of 190 MB/s. So we capped `benchmarks.speed.link` to that, in a namespace (busy). Both ends together took 2.7 s a GB on 09a6c82a, 3.5 with TLS, and 3.8 with the 16 streams of that run, against 1.4 with no cap. That is 1.4 of the factor of two. The rest may be the long messages above, which was not shown. On a slow link each packet woke a pump, and every 20 ms the event loop ended its turn, waited for a socket that was ready, and began another. Turns of 100 ms spared the receiver another third, but would delay cancelling and the window's clamp, and were not kept.
+**A snapshot's CPU at the full count** was measured on links of 190 MB/s. So we capped `benchmarks.speed.link` to that, in a namespace (busy). Both ends together took 2.7 s a GB on 09a6c82a, 3.5 with TLS, and 3.8 with the 16 streams of that run, against 1.4 with no cap. That is 1.4 of the factor of two. The rest may be the long messages above, which was not shown. On a slow link each packet woke a pump, and every 20 ms the event loop ended its turn, waited for a socket that was ready, and began another. Waking for a slice alone gave the receiver 2,031 in one run. Turns of 100 ms gave 1,222, but would delay cancelling and the window's clamp, and were not kept.
 
 **Underflow** slows only Intel's processors, and only data that spans the whole range of a float within 4,096 items. Our benchmarks' bytes do, and real weights do not. It had hidden everything else in the busy machine's profiles.
 
@@ -37,7 +37,7 @@ The release's 0.78 and our 0.57 came from two machines, whose plain writes took 
 
 | Miss | Its profile |
 |---|---|
-| A commit to a folder, FSDP | The stall ends at 108, the first write begins at 147, the disk then has the rate of plain writes, and the manifest and the record take 16. The stall alone limits us to 0.89. |
+| A commit to a folder, FSDP | The stall ends at 108, the first write begins at 147, the disk then has the rate of plain writes, and the manifest and the record take 16. The stall alone limits us to 0.89. In that try the disk then fell to a tenth of its rate, so it took 1,995. The first commit had taken 1,158. |
 | ... DDP | The stall takes 340 to 600, since a save stages whole copies, and plain writes about 400. So 0.54 is the most. The hash takes 548 beside the writes, and halves their rate at first. |
 | A commit to nodes | The disk has 0, 0, 0.9, 2.0 and 2.6 GB/s in the first five tenths of a second, and then 3.5, where plain writes of 6 GB have 3.7. The head is the stall, the plan, 108 new connections of 67 ms each, and fresh buffers. |
 | A cold restore from a folder | The first read begins at 149: 16 for the pin, 60 for the names and the stored trees, 35 to plan, and 36 in which the agent works out 64 loans. The disk then has 4.3 GB/s, against 4.5 to 4.9. |
