@@ -135,6 +135,8 @@ class Drill:
         for commit_every in (1200, 0.01):
             job = self._start(Plot("", step_seconds=0.1, commit_every=commit_every, mirror=mirror), steps=12)
             await job.on_outcome.until(lambda job=job: bool(job.outcomes), CALL_SECONDS)  # type: ignore[misc]
+            # A large plan is stored once, behind the first snapshot.
+            await self._until("the plan", CALL_SECONDS, lambda: self._model.run not in self._history.storing_plans)
             key = f"shardline/records/{RUN_KEY_PREFIX}{self._model.run}".encode()
             record = cluster.etcd.keys[key]
             with among(cluster.taps, count):

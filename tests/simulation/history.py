@@ -183,6 +183,8 @@ class History:
         """By the launch and number of a restore. The store cannot tell a lost host from one that still reads."""
         self.decided_at: dict[tuple[Launch, int], float] = {}
         """When the catalog got the final pin of each of those restores."""
+        self.storing_plans: set[str] = set()
+        """The runs whose plan has begun to be stored, and is not yet."""
         self.last_election = 0.0
 
     def version(self, launch: Launch, restores: int, step: int) -> Version:
