@@ -14,7 +14,7 @@ The next job may be pods with other names, addresses, ranks and processes. Only 
 | What names the folder? | The user and the store. | With the host's name in it, as the memory folder has, a new pod finds nothing. |
 | Who says that a host's ranks have nothing? | An agent that finds their *register* unlocked. | The census's old way needs the same name and address. Without either, a kill just after a commit cost a minute, since the disks are then empty. |
 | Are the workers dead? | Each holds a lock on the disk. | With a timer, another pod on that disk would call paused workers dead. |
-| What about other stores' leftovers? | They go after a week. | Only an agent with that store's address and keys can ask whether they are needed. **This is a timer on the calendar.** |
+| What about the leftovers of other stores, or in other hosts' spill folders? | They go after a week, if the folder has an agent's name and nothing but an agent's files. | Only an agent with that store's address and keys can ask whether they are needed. **This is a timer on the calendar.** |
 
 Agents search one at a time, so a host's register and its parts go to the same agent. One that finds two hosts' parts offers the second as a mirror. The search runs on a thread of its own, and the simulator fails a seed in which the event loop touches that disk.
 

@@ -18,6 +18,7 @@ from shardline.agent.key_loans import KeyLoans
 from shardline.agent.save import freeing
 from shardline.agent.save.folder import HostFolder
 from shardline.agent.save.keeping import former_ports
+from shardline.agent.save.local_disk import keep_sweeping
 from shardline.agent.save.room import Folders
 from shardline.agent.save.wear import WRITES_A_DAY
 from shardline.agent.server import Agent, claim_host
@@ -121,7 +122,9 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
         signal.pthread_sigmask(signal.SIG_SETMASK, ())  # the worker that has started it may block signals
         if peer_ports != "off" and not peer_listener:
             role.listen_later(lambda: listen_for_peers(store, peer_ports, former))
+        sweeping = asyncio.create_task(keep_sweeping([each for each in (folders.local, folders.spill) if each]))
         await role.run(listener, settings.idle_seconds, stay)
+        sweeping.cancel()
 
     def describe() -> list[Metric]:
         return [*role.metrics(), *(offices.metrics() if offices else ())]

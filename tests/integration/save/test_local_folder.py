@@ -4,8 +4,10 @@ import contextlib
 import os
 import signal
 import stat
+import time
 
 import numpy as np
+import pytest
 from harness import eventually, tensor_of
 from hosted import Hosted
 
@@ -31,6 +33,23 @@ def test_agents_of_other_names_find_what_killed_ones_have_left_and_remove_it(pla
             found, restored = restart.restore_tensor(tensor_of(3))
         assert found == 3 and np.array_equal(restored, tensor_of(3))
         eventually(lambda: not list(local.glob("*/*")))
+
+
+@pytest.mark.parametrize("variable", ["SHARDLINE_LOCAL_DIR", "SHARDLINE_SPILL_DIR"])
+def test_only_what_other_agents_have_left_goes_and_only_after_a_week(tmp_path, variable):
+    def leave(name, entry, days):
+        (folder := disk / name).mkdir(0o700, parents=True)
+        (folder / entry).mkdir()
+        os.utime(folder, (then := time.time() - days * 86_400, then))
+        return folder
+
+    disk, digest = tmp_path / "disk", "0123456789abcdef"
+    kept = [leave(f"shardline-a-{digest}", f"part-{digest}", 6), leave(f"shardline-b-{digest}", "run", 8)]
+    kept.append(leave("shardline-store", f"part-{digest}", 8))
+    old = leave(f"shardline-z-{digest}", f"part-{digest}", 8)
+    with Hosted(str(tmp_path / "store"), tmp_path / "logs", **{variable: str(disk)}) as store, job(store):
+        eventually(lambda: not old.exists())
+    assert all(each.exists() for each in kept)
 
 
 def written_steps(local):

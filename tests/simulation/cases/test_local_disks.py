@@ -1,11 +1,9 @@
 """All of a job's processes are killed, and new agents find what is on the hosts' own disks."""
 
 import asyncio
-import os
 
 import pytest
 
-from shardline.agent.save.local_disk import STRANGERS_SECONDS
 from shardline.agent.save.upload import Uploader
 from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove, Rewind
@@ -259,17 +257,5 @@ def test_notice_with_no_leader_and_no_storage_puts_the_newest_on_the_disks():
         for host in cluster.hosts:
             cluster.agent(host)
         assert await step_of(restart(cluster, history), history, 20) == 3
-
-    play(script, shape())
-
-
-@pytest.mark.parametrize(("age", "stays"), [(STRANGERS_SECONDS / 2, True), (STRANGERS_SECONDS * 2, False)])
-def test_what_a_job_of_another_store_has_left_goes_after_a_week(age, stays):
-    async def script(cluster, _):
-        (stranger := cluster.host_folders.local("host0").with_name("shardline-other")).mkdir(0o700, parents=True)
-        (stranger / "part-1").mkdir()
-        os.utime(stranger, (then := cluster.agent("host0")[0].calendar_time() - age, then))
-        await asyncio.sleep(5)
-        assert stranger.exists() == stays
 
     play(script, shape())
