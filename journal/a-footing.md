@@ -30,7 +30,7 @@ With two arenas, a held snapshot and one whose mirror had failed would fill both
 With 0.4 shares free, a commit of 900 MB a host took 1.48 times as long as plain uploads, and a restore 1.16 times plain downloads.
 
 - The worker writes through a mapping, so every kind of copy works as it is. A thread syncs meanwhile, since version 1 of cgroups does not throttle dirty pages.
-- The disk now lies between the state and its checksums. So the worker hashes its sources, and the agent compares that after it has taken the checksums. It costs one more read. Bytes from a device have no source on the host, so they are hashed from the file just after the copy, which misses a disk that spoils them at once.
+- The disk now lies between the state and its checksums. So the worker hashes its sources, and the agent compares that after it has taken the checksums. It costs one more read. Bytes from a device have no source on the host, so they pass through 8 MiB of memory. Hashing them from the file just after the copy missed a disk that spoiled them at once.
 - **Reading the mapping failed.** Each fault read 8 MB ahead, on 16 threads, and a job that should take seconds made no headway for a minute.
 - **Reading into buffers failed too.** The kernel cannot drop those, and jobs were killed with 69 and 92 MiB free. Now the agent reads a section into the page cache, and uses it there.
 - Snapshots still got a job killed with 80 MiB free. So under 90 MiB the first save is refused, and under 154 with a bucket, whose upload keeps two more sections.

@@ -1,6 +1,7 @@
 """An arena on the disk gives what was copied to it, or an error."""
 
 import asyncio
+import contextlib
 import errno
 import math
 import os
@@ -9,10 +10,14 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from shardline import DeviceArray, Shard
+from shardline.adapter import LocatedState, Scalars, Sources, pack_plain
 from shardline.agent.save.sealed import CopyLostError, InFiles, require_digest
 from shardline.errors import StagingError
+from shardline.format.values import Unreadable
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.worker.copy_thread import CopyThread
+from shardline.worker.save import fetching
 from shardline.worker.save.staging import Stager
 from shardline.worker.save.written import PageWatch
 
@@ -42,6 +47,66 @@ def test_rot_between_the_copy_and_the_checksums_is_noticed(stager, overlap):
     seen.view[5000] ^= 1
     with pytest.raises(CopyLostError, match="damaged"):
         asyncio.run(require_digest(seen, copy.arena.digest))
+
+
+class OnDevice(DeviceArray):
+    def __init__(self, array, after_reading):
+        self.dtype, self.shape, self.itemsize = array.dtype.name, array.shape, array.itemsize
+        self.bytes, self.after_reading = array[..., None].view(np.uint8), after_reading
+
+    @staticmethod
+    def plan_reads(arrays):
+        def read(transfers, deadline):
+            for array, part, target, _ in transfers:
+                target[...] = array.bytes[part]
+                array.after_reading(target.size)
+            return True
+
+        return read
+
+    target_for, identity, write = staticmethod(lambda host: host), lambda self: id(self), None
+
+
+@pytest.mark.parametrize("most", [1, 100, 1000, 1 << 20])
+@pytest.mark.parametrize(("replica", "replicas"), [(0, 1), (1, 2)])
+def test_bytes_from_a_device_reach_the_disk_through_little_memory(stager, monkeypatch, most, replica, replicas):
+    def staged(wrap, slot):
+        state = {"w": Shard(wrap(array), array.shape, (0, 0, 0), replica, replicas), "n": 1}
+        state["s"] = Shard(wrap(np.array(7)), (), ())
+        copy = stager.plan(state, 1, slot=slot)
+        assert copy.make(math.inf) is not None
+        return copy.arena
+
+    monkeypatch.setattr(fetching, "_PASSING_BYTES", most)
+    array, sizes = np.arange(6 * 7 * 11).reshape(6, 7, 11), []
+    arena = staged(lambda each: OnDevice(each, sizes.append), 0)
+    assert arena.is_on_disk and arena.view[: stager.size] == staged(lambda each: each, 1).view[: stager.size]
+    assert replicas > 1 or max(sizes) <= max(most, 8)
+    asyncio.run(require_digest(Arena.of(arena), arena.digest))
+
+
+@pytest.mark.parametrize("is_spoiled", [False, True])
+@pytest.mark.parametrize("source", ["device", "arriving"])
+def test_a_disk_that_spoils_a_device_s_bytes_at_once_is_noticed(stager, source, is_spoiled):
+    def spoil(_):
+        if is_spoiled and (at := bytes(copy.arena.view).find(b"right")) >= 0:
+            os.pwrite(copy.arena.fd, b"wrong", at)
+
+    def arrive(deadline):
+        late[:] = right
+        return True
+
+    right, late = np.frombuffer(b"right", np.uint8), np.ones(5, np.uint8)
+    state = {"w": Shard(OnDevice(right, lambda _: None), (5,), (0,))}
+    if source == "arriving":
+        state = LocatedState({"w": (Unreadable(late.data),)}, Sources(), Scalars().pack(pack_plain, {}))
+        state.wait_for_values = arrive
+    copy = stager.plan(state, 1)
+    with mock.patch("os.fdatasync", spoil):
+        assert copy.make(math.inf) is not None
+    assert (b"wrong" if is_spoiled else b"right") in bytes(copy.arena.view)
+    with pytest.raises(CopyLostError, match="damaged") if is_spoiled else contextlib.nullcontext():
+        asyncio.run(require_digest(Arena.of(copy.arena), copy.arena.digest))
 
 
 def test_another_slot_that_is_reserved_meanwhile_leaves_the_file_alone(stager):

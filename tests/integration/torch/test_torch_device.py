@@ -16,11 +16,14 @@ from standin_saves import ITEMS, Open, assert_saves_exactly, weights
 
 from shardline import Outcome, Shard
 from shardline.limits import KIB
+from shardline.rpc.host_channel import SharedMemory
 from shardline.torch import tensors
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.restore.loans import Borrower
+from shardline.worker.save import fetching
 from shardline.worker.save.staging import Stager
+from shardline.worker.save.written import PageWatch
 
 cuda, opened = standin_saves.cuda, standin_saves.opened
 
@@ -30,6 +33,22 @@ def test_saves_use_one_stream_and_only_their_own_device(cuda: Cuda, opened: Open
         for step in range(4):
             assert_saves_exactly(ckpt, step, weights(2), overlap=step % 2 == 1)
     assert (cuda.streams_taken, cuda.contexts) == (1, {GPU.index})
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_an_arena_on_the_disk_gets_the_bytes_that_one_in_memory_does(cuda, tmp_path, monkeypatch, overlap) -> None:
+    monkeypatch.setattr(fetching, "_PASSING_BYTES", 1000)
+    held = [OnGpu(torch.randn(shape).mT) for shape in [(40, 32), (2, 8), (3, 304, 2)]]
+    state = {f"w{n}": Shard(OnDevice(each), each.shape, (0,) * each.ndim) for n, each in enumerate(held)}
+    stager, watch, staged = Stager(0, 1, copy_thread := CopyThread()), PageWatch(), []
+    stager.offer_file(0, SharedMemory(os.open(tmp_path / "arena", os.O_RDWR | os.O_CREAT)))
+    for slot in 0, 1:
+        copy = stager.plan(state, 1, slot=slot, overlap=overlap)
+        assert (copy.begin(watch, math.inf) if overlap else copy).make(math.inf) is not None
+        assert copy.arena.is_on_disk == (slot == 0) and bool(cuda.clones) == overlap
+        staged.append(bytes(copy.arena.view[: stager.size]))
+    watch.close(), stager.release(), copy_thread.close()
+    assert staged[0] == staged[1]
 
 
 def test_planning_the_copy_of_replicas_does_not_wait_for_kernels(cuda: Cuda) -> None:

@@ -11,6 +11,7 @@ from shardline.format.values import Unreadable, frozen, pack_value
 from shardline.rpc.host_channel import Arena
 from shardline.state.comparing import digest_of_packed
 from shardline.worker.save.device_plan import Rows
+from shardline.worker.save.on_disk import DiskArena
 
 
 class Arriving:
@@ -29,5 +30,8 @@ class Arriving:
         for row in np.flatnonzero(np.isin(rows.boxes, list(self._values))).tolist():
             value, is_digest = self._values[int(rows.boxes[row])]
             data = digest_of_packed(pack_value(value))[:4] if is_digest else pack_value(value)
-            arena.view[rows.offsets[row] :][: len(data)] = data
+            if not isinstance(arena, DiskArena):
+                arena.view[rows.offsets[row] :][: len(data)] = data
+            elif not arena.replace(int(rows.offsets[row]), data, deadline):
+                return False
         return True

@@ -4,7 +4,7 @@ import math
 from collections import defaultdict
 from collections.abc import Hashable, Iterator, Sequence
 from functools import cached_property
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 
@@ -45,6 +45,22 @@ class Piece(NamedTuple):
     @property
     def size(self) -> int:
         return math.prod(self.shape)
+
+    def cut(self, most: int) -> Iterator["Piece"]:
+        """Into pieces that follow each other, of which only a single item may be larger than `most`."""
+        if self.size <= max(most, self.shape[-1]):
+            yield self
+            return
+        part = cast(tuple[slice, ...], self.part) or tuple(slice(0, side) for side in self.shape[:-1])
+        axis, side = next(each for each in enumerate(self.shape) if each[1] > 1)
+        stride, first = self.size // side, part[axis].start
+        for at in range(0, side, step := max(most // stride, 1)):
+            count = min(step, side - at)
+            yield from self._replace(
+                part=(*part[:axis], slice(first + at, first + at + count), *part[axis + 1 :]),
+                shape=(*self.shape[:axis], count, *self.shape[axis + 1 :]),
+                offset=self.offset + at * stride,
+            ).cut(most)
 
 
 class Batch(NamedTuple):

@@ -12,13 +12,19 @@ from numpy.typing import NDArray
 
 from shardline.limits import MIB
 from shardline.native.copy import Copies
+from shardline.plan.batches import batched_by_size
 from shardline.plan.boxes import Ints, Mask
 from shardline.plan.fingerprints import unstaged_parts
+from shardline.plan.layout import arena_offsets
 from shardline.rpc.host_channel import Arena
 from shardline.worker.devices import Clone, DeviceArray, Read, Transfer
 from shardline.worker.logs import log
 from shardline.worker.save.arenas import lock_pages_once
 from shardline.worker.save.device_plan import DevicePlan, Piece, Placement, Rows, Stretch
+from shardline.worker.save.on_disk import DiskArena
+
+_PASSING_BYTES = 8 * MIB
+"""How much is on its way from a device to the disk at once. That rank is short of memory."""
 
 Clones = dict[Hashable, Clone]
 """By device."""
@@ -124,7 +130,10 @@ class Fetcher:
         """A clone is kept only if all has gone well, since a device may otherwise have yet to fill it."""
         plan, first, idle = queued.kept.plan, queued.arrays[0], self._clones
         lock_pages_once(arena, first.page_locker())
-        if not queued.read(_transfers(queued, arena, 0), deadline):
+        if isinstance(arena, DiskArena):
+            if not self._stage_on_disk(queued, arena, deadline):
+                return None
+        elif not queued.read(_transfers(queued, arena, 0), deadline):
             return None
         hashes = np.zeros(len(compared), np.uint64)
         for rows, sums in queued.sums:
@@ -145,6 +154,31 @@ class Fetcher:
         if queued.clones:
             idle[:] = [queued.clones]
         return hashes
+
+    def _stage_on_disk(self, queued: _Queued, arena: DiskArena, deadline: float) -> bool:
+        """The bytes pass through memory, so that their digest is taken before the disk can spoil them."""
+        plan, arrays, first = queued.kept.plan, queued.arrays, queued.arrays[0]
+        whole = plan.staged
+        if queued.clones:
+            stretches = plan.stretches[0]
+            arrays = [queued.clones[each.device] for each in stretches]
+            whole = [
+                Piece(0, number, (slice(start, start + size),), (size, 1), offset)
+                for number, (_, start, offset, size) in enumerate(stretches)
+            ]
+        pieces = (each for piece in whole for each in piece.cut(_PASSING_BYTES))
+        for batch in batched_by_size(pieces, lambda each: each.size, _PASSING_BYTES):
+            starts, size = arena_offsets(np.array([each.size for each in batch], np.int64))
+            lock_pages_once(scratch := self._take_scratch(max(size, _PASSING_BYTES)), first.page_locker())
+            transfers, table = [], []
+            for each, start in zip(batch, starts.tolist(), strict=True):
+                target = first.target_for(np.ndarray(each.shape, np.uint8, scratch.view, start))
+                transfers.append(Transfer(arrays[each.array], each.part, target, each.size))
+                table.append([scratch.pointer + start, arena.pointer + each.offset, 1, each.size, 1, 1])
+            if not (queued.read(transfers, deadline) and arena.put(Copies(np.array(table)), deadline)):
+                return False
+            self._scratches.append(scratch)
+        return True
 
     def _take_scratch(self, size: int) -> Arena:
         with contextlib.suppress(IndexError):

@@ -66,13 +66,17 @@ class DiskArena(Arena):
 
     def copy(self, parts: Copies, deadline: float) -> bool:
         with self.writing(deadline):
-            return parts.run(deadline) and self._add(parts.moved(np.array(0), -self.pointer), deadline)
+            return self.put(parts, deadline)
 
-    def read_back(self, deadline: float) -> bool:
-        """Take the digest from the file itself, if some of its bytes have no source in the host's memory."""
-        self.digest = 0
-        with self.writing(deadline):
-            return self._add(Copies(np.array([[self.pointer, 0, 1, self.capacity, 1, 1]])), deadline)
+    def put(self, parts: Copies, deadline: float) -> bool:
+        """Like `copy`, for a caller that is `writing`."""
+        return parts.run(deadline) and self._add(parts.moved(np.array(0), -self.pointer), deadline)
+
+    def replace(self, offset: int, data: bytes, deadline: float) -> bool:
+        """The caller is `writing`. If the disk has spoiled the old bytes, the digest no longer fits."""
+        old = Copies(np.array([[self.pointer + offset, offset, 1, len(data), 1, 1]]))
+        new = Copies(np.array([[np.frombuffer(data, np.uint8).ctypes.data, self.pointer + offset, 1, len(data), 1, 1]]))
+        return self._add(old, deadline, -1) and self.put(new, deadline)
 
     @contextlib.contextmanager
     def writing(self, deadline: float) -> Iterator[None]:
@@ -102,7 +106,7 @@ class DiskArena(Arena):
         if errors:
             raise StagingError(f"SHARDLINE_SPILL_DIR has failed: {errors[0].strerror}.")
 
-    def _add(self, sources: Copies, deadline: float) -> bool:
+    def _add(self, sources: Copies, deadline: float, sign: int = 1) -> bool:
         if (found := sources.hashes(deadline)) is not None:
-            self.digest = ((self.digest or 0) + int(found.sum())) % 2**64
+            self.digest = ((self.digest or 0) + sign * int(found.sum())) % 2**64
         return found is not None
