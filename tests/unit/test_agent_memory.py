@@ -138,6 +138,21 @@ def test_an_agent_counts_the_arenas_that_its_workers_have(taken, free, budget, f
     asyncio.run(main())
 
 
+def test_a_disk_that_was_short_of_room_is_used_once_it_has_some() -> None:
+    async def main() -> None:
+        room = (saves := saves_of_rank_0())._context.room
+        room.budget, room.taken_by_launches = 1.2 * MIB, lambda: saves.allowances.taken
+        room.disk.nameless_file = mock.AsyncMock(return_value=(None, MIB))
+        assert await footing_after_a_snapshot(saves, 1) == (1, 0)
+        for free, has_disk in (MIB, False), (5 * MIB, True), (MIB, True):  # Its own parts take room too.
+            room.disk.nameless_file.return_value = None, free
+            assert saves.allowances.is_settled({}, is_snapshot=True)
+            await asyncio.sleep(0)
+            assert saves.footing == Footing(1, 0, has_disk)
+
+    asyncio.run(main())
+
+
 def test_the_agent_s_own_buffers_do_not_lower_the_footing() -> None:
     async def main() -> None:
         saves = saves_of_rank_0()

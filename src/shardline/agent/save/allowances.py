@@ -56,6 +56,7 @@ class Allowances:
         self._last_on_disk = -math.inf
         self._background = TaskScope()
         self._making_room: asyncio.Task[str] | None = None
+        self._looking: asyncio.Task[None] | None = None
 
     @property
     def taken(self) -> int:
@@ -95,6 +96,8 @@ class Allowances:
             return True
         if self._making_room:
             return False
+        if self.footing.arenas < ARENAS and not (self.footing.has_disk or self._looking):
+            self._looking = self._background.spawn(self._look_again())
         if self._circumstances() == self._measured_for:
             return True
         has_grown = self._share() > self._measured_for[0]
@@ -149,10 +152,20 @@ class Allowances:
 
     async def _make_room(self) -> str:
         obstacle = await self._room.make()
-        for folder in self._room.disk.folder, self._room.folders.spill:
-            self._disk = self._disk or (await self._room.disk.nameless_file(folder))[1]
+        self._disk = self._disk or await self._measure_disk()
         self._memory = max(self._memory, self._measure())  # Ranks that are taking theirs make it look like less.
         return obstacle
+
+    async def _look_again(self) -> None:
+        """A disk that was short of room may have some by now, as when a dead job's parts have gone."""
+        free, self._looking = await self._measure_disk(), None
+        if free > self._disk:
+            self._disk = free
+            self._decide()
+
+    async def _measure_disk(self) -> int:
+        disk = self._room.disk
+        return (await disk.nameless_file(disk.folder))[1] or (await disk.nameless_file(self._room.folders.spill))[1]
 
     def _settle_with_room(self, making: asyncio.Task[str]) -> None:
         """This must not wait for the next snapshot, since a rank that has no arena left takes none."""
