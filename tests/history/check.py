@@ -200,7 +200,7 @@ class _Judge(Model):
         calls = save.calls.values()
         if any(call.busy or call.may_lack_an_arena for call in calls):
             return True
-        if save.lacked_one_of_few_arenas:
+        if self.lacked_one_of_few_arenas(save):
             return self.excuses.allow("skip while a host's few arenas are busy", True)
         is_crowded = any(call.is_behind_others and self._count_snapshots_before(call) >= _ARENAS for call in calls)
         return is_crowded and save.failed_for("arenas were still in use")

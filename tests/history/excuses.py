@@ -227,6 +227,9 @@ class Excuses:
                 return True
         return False
 
+    def may_be_slow(self, began: float, ended: float) -> bool:
+        return self.is_overloaded(ended) or any(each.fault.at < ended and began < each.healed for each in self._spells)
+
     def is_overloaded(self, at: float) -> bool:
         return sum(at - _HEALING_SECONDS < each < at for each in self._starved) >= _STARVED_SECONDS_MIN
 

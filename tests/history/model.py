@@ -3,6 +3,7 @@
 A save or a rewind whose outcome nobody heard may have taken effect at any time, or never.
 """
 
+import re
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -21,6 +22,11 @@ FENCED, NEEDS_OVERWRITE, COPIES_DIFFER = "fenced", "overwrite=True", "differs be
 
 EXIT_UNANSWERED, EXIT_NOT_FOUND, EXIT_REFUSED, EXIT_CATALOG_LOST = 3, 5, 6, 8
 """As docs/commands.md lists them."""
+_FEW_ARENAS = re.compile(
+    r"On rank (\d+), (?:the one arena that fits was still in use, for step (\d+)"
+    r"|all 2 arenas were still in use, for steps (\d+), (\d+))"
+)
+_WRITE_SECONDS = 10.0
 
 
 class Violation(NamedTuple):
@@ -37,6 +43,8 @@ class Save:
     statuses: set[str] = field(default_factory=set)
     reasons: set[str] = field(default_factory=set)
     has_raised: bool = False
+    skipped_on: set[int] = field(default_factory=set)
+    """The ranks that have skipped it themselves, and so have copied nothing."""
     answered: float = 0
     """When a rank last raised for it or heard its outcome."""
     known: float = inf
@@ -86,9 +94,8 @@ class Save:
         return any(call.copying == copying for call in self.calls.values())
 
     @property
-    def lacked_one_of_few_arenas(self) -> bool:
-        reasons = "the one arena that fits was still in use", "all 2 arenas were still in use"
-        return bool(self.launch.memory_budget) and any(map(self.failed_for, reasons))
+    def has_copied(self) -> bool:
+        return bool(self.calls.keys() - self.skipped_on)
 
     def failed_for(self, words: str) -> bool:
         return any(words in reason for reason in self.reasons)
@@ -196,6 +203,8 @@ class Model:
                 save = self.save_of(event)
                 save.statuses.add(event.status)
                 save.reasons.add(event.reason)
+                if event.status == "skipped" and event.reason.startswith(f"On rank {event.rank}, "):
+                    save.skipped_on.add(event.rank)
                 save.answered = event.at
                 if event.status == "committed":
                     save.known = min(save.known, event.at)
@@ -238,6 +247,23 @@ class Model:
 
     def save_of(self, event: record.Saving | record.Refused | record.Returned | record.Staged | record.Decided) -> Save:
         return self.saves[self.launches[event.launch].stamp(event.step, event.rollbacks)]
+
+    def lacked_one_of_few_arenas(self, save: Save) -> bool:
+        """Whether a rank has named a call for each arena, and the last of those may still have needed its own.
+
+        After its outcome that takes a write to the disk or a commit, which only a fault makes slow.
+        """
+        earlier = [each for each in self.saves.values() if each.launch is save.launch and each.order < save.order]
+
+        def may_be_busy(rank: int, steps: set[int]) -> bool:
+            named = [each for each in earlier if each.step in steps and rank in each.calls.keys() - each.skipped_on]
+            if {each.step for each in named} != steps:
+                return False
+            since = max(each.answered or inf for each in named)
+            return save.began < since + _WRITE_SECONDS or self.excuses.may_be_slow(since, save.began)
+
+        matches = filter(None, map(_FEW_ARENAS.search, save.reasons if save.launch.memory_budget else ()))
+        return any(may_be_busy(int(each[1]), {*map(int, filter(None, each.groups()[1:]))}) for each in matches)
 
     def runs_with_a_commit(self) -> set[str]:
         return {save.launch.run for save in self.saves.values() if save.known < inf}

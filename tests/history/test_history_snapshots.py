@@ -45,6 +45,15 @@ class Snapshots(Story):
         self.add(*(record.Decided(1, rank, step, "skipped") for rank in RANKS))
         return self.add(record.Finished(1, 0, f"The last snapshot, of step {step}, did not commit (skipped)."))
 
+    def with_little_memory(self) -> Self:
+        self.launches[1].memory_budget = 1
+        return self
+
+    def lack_the_arena(self, step: int, used_for: int, after: float = 1) -> Self:
+        self.add(*(record.Saving(1, rank, step, False, is_snapshot=True) for rank in RANKS), after=after)
+        reason = f"the one arena that fits was still in use, for step {used_for}."
+        return self.add(*(record.Decided(1, rank, step, "skipped", f"On rank {rank}, {reason}") for rank in RANKS))
+
     def in_racks(self, *racks: str) -> Self:
         self.launches[1].racks = dict(zip(("host-0", "host-1"), racks, strict=True))
         return self
@@ -159,6 +168,10 @@ def expired(restore: int) -> Snapshots:
     return story.add(record.Raised(2, 1, restore, "PinExpiredError"), after=record.PIN_SECONDS + 1)
 
 
+def tight() -> Snapshots:
+    return Snapshots(mirror=False).with_little_memory()
+
+
 BOTH, NODES = ("host-0", "host-1"), ("node-0", "node-1")
 STORIES = {
     "a rescue": ("", Snapshots().die().restart(2)),
@@ -202,6 +215,21 @@ STORIES = {
         "skip",
         Snapshots().snapshot(1, 3).snapshot(1, 4).lend(0.3).get(4, launch=1).snapshot(1, 5, "skipped"),
     ),
+    "a skip for the one arena": ("", tight().lack_the_arena(3, used_for=2)),
+    "a skip for an arena that never comes back": ("skip", tight().lack_the_arena(3, used_for=2, after=15)),
+    "such a skip after a fault": ("", tight().suffer("pause", "node-0").lack_the_arena(3, used_for=2, after=15)),
+    "a skip for a call that took no arena": ("skip", tight().lack_the_arena(3, 2).lack_the_arena(4, used_for=3)),
+    "a staged one that a copy overwrites": ("", tight().begin_snapshot(3).die().restart(1)),
+    "a staged one that is lost to a skip": ("rescue", tight().lack_the_arena(3, used_for=2).die().restart(1)),
+    "one on the disks that is lost to a copy": (
+        "rescue",
+        tight().begin_snapshot(3).add(record.OnDisks(1, 2)).restart(1),
+    ),
+    "one in memory that is lost to sick disks": (
+        "rescue",
+        Snapshots().suffer("sick local disk", *BOTH).die().restart(1),
+    ),
+    "one that may be only on those disks": ("", tight().suffer("sick local disk", *BOTH).die().restart(1)),
     "an adopted one that is found again": ("", Snapshots().die().adopt(2).restart(2)),
     "an adopted one that is lost to the fence": ("rescue", Snapshots().die().adopt(2).restart(1)),
     "an adopted one that is lost before its heir holds another": (

@@ -75,6 +75,7 @@ class SaveCall:
     attempt: Attempt | None = None
     confirmed: float = math.inf
     """For a snapshot, when this rank heard that the store had committed it."""
+    host: str = ""
 
 
 @dataclass(eq=False)

@@ -266,6 +266,7 @@ class Job:
         step = rank.step + _MISNUMBERED_BY * (action.misnumbered_by == rank.number)
         rank.last_version = version = self._history.version(self.launch, worker.protocol.member.restores_done, step)
         save, call = Save(step), SaveCall(rank.number, self._cluster.loop.now, is_snapshot=action.verb == "snapshot")
+        call.host = rank.process.machine
         version.calls.append(call)
         rank.calls.append(call)
         rank.last_call = call
