@@ -8,7 +8,7 @@ import time
 
 import numpy as np
 import pytest
-from harness import eventually, tensor_of
+from harness import PATIENCE, eventually, tensor_of
 from hosted import Hosted
 
 from integration.save.test_notice import job
@@ -50,6 +50,16 @@ def test_only_what_other_agents_have_left_goes_and_only_after_a_week(tmp_path, v
     with Hosted(str(tmp_path / "store"), tmp_path / "logs", **{variable: str(disk)}) as store, job(store):
         eventually(lambda: not old.exists())
     assert all(each.exists() for each in kept)
+
+
+def test_the_job_s_log_says_once_that_the_folder_takes_no_snapshot(tmp_path, caplog):
+    (tmp_path / "file").touch()
+    local = {"SHARDLINE_LOCAL_DIR": str(tmp_path / "file" / "local")}
+    with Hosted(str(tmp_path / "store"), tmp_path / "logs", **local) as store, store.launch("run", 1) as launch:
+        for step in range(1, 5):
+            assert launch.ranks[0].snapshot(step, {"w": tensor_of(step)}).wait(PATIENCE).status == "held"
+            eventually(lambda: "SHARDLINE_LOCAL_DIR" in caplog.text)
+    assert caplog.text.count("SHARDLINE_LOCAL_DIR") == 1
 
 
 def written_steps(local):

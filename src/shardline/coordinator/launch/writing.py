@@ -25,7 +25,8 @@ class Writing:
     def advance(self, snapshots: Sequence[LeaderSave], now: float) -> None:
         """Call this before the snapshots get their outcomes."""
         for snapshot in snapshots:
-            self.use = snapshot.barrier.disk_use & int(DiskUse.NEEDED | DiskUse.LACKING)
+            failed = ((self.use or 0) | snapshot.barrier.disk_use) & DiskUse.FAILED
+            self.use = int(snapshot.barrier.disk_use & (DiskUse.NEEDED | DiskUse.LACKING) or failed)
             self.is_crowded = bool(snapshot.barrier.disk_use & DiskUse.CROWDED)
             snapshot.is_on_disk = snapshot.is_on_disk or _is_complete_on_disk(snapshot)
         current = next((each for each in snapshots if each.attempt == self.attempt), None)
