@@ -231,6 +231,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Three sizes of test run](quick-tests.md)
 - [A tiny run of each benchmark](checks/benchmarks-in-ci.md)
 - [Tests that changed with the rules](replaced-tests.md)
+- [The excuses for little memory, read a second time](checks/little-memory-second-read.md)
 - [The rules of 0.2.0, read a second time](checks/the-rules-of-0.2.0-second-read.md)
 - [Folders that show the design, and the field's own words](regrouping.md)
 - [What the simulator judges, and what it excuses](what-the-simulator-judges.md)

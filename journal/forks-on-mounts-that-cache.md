@@ -31,6 +31,8 @@ B can never tell whether it has seen A's last record, since no bound on the cach
 - **A save that was open when its host died.** A may have committed it, so it keeps its space. That is one partial save for each host that is lost during an upload.
 - **A step that both lines list.** A `keep` of it may be hidden. If B never retired such a step, every restart would leak, so B's retention takes it in its turn. The `keep` is lost if that comes before the mount shows it, which for the latest step takes `keep_last` commits.
 
+A second reader found that this binds only B. A can save the step: `keep` could commit a copy of it under a new serial, which B never declares dead unseen, and which turns up like any other commit. That costs a copy for each `keep` on such a mount. It is not built, so the loss is [a known issue](../docs/known-issues.md#losses).
+
 `tests/simulation/cases/test_forks.py` has mounts that show old records and overwrite names, while the saves' folders are fresh, which is the worst for deletions.
 
 On two real mounts of SeaweedFS, two jobs that could not reach each other were started on one run at the same moment, six times. All 18 of their commits that returned were listed and verified afterwards. In five of the trials one job or both raised, as rivals may. Those mounts agree within moments, so this shows little of a cache that is long out of date.
