@@ -63,7 +63,32 @@ It takes in its whole column, here 15 MB, of which it wants half, and nodes get 
 
 So at 48 hosts relays gain nothing that shows. They are for the full count.
 
-**At the full count the restore has not been halved.** On a machine whose host took cores away, cfad3e46 restored 3,072 ranks in 32.7 and 28.7 s, for 590 and 531 s of the agents' CPU, and rows as columns in 37.2 s. Storage was read once, and the busiest server had 1.42 times the mean.
-The old code did not finish there within our limit, while the host took far more. So those runs compare nothing.
+At the full count, one pair of runs on a quiet machine of 32 cores gave this. We did not time relays apart from the other changes there.
+
+| 2,048 ranks onto 3,072, 2 GiB | 2f79ca70 | cfad3e46 |
+|---|--:|--:|
+| Restore (s) | 58.8 | 23.3 |
+| The agents' CPU (s) | 1,423 | 466 |
+| Requests to nodes | 19,260 | 6,007 |
+| Storage read | 1.11 | 1.00 |
+
+So it takes 0.4 of the time, but the old code took twice the 25 to 30 s of earlier releases and machines. On a machine whose host took cores away, cfad3e46 needed 32.7 and 28.7 s, and 37.2 s for rows as columns. The old code did not finish there.
 
 Two thirds of the workers' CPU in such a restore prepares the next save, and we left that.
+
+## What is left at the full size
+
+These are single runs of cfad3e46 with servers, on 32 cores.
+
+| Seconds | In all | The leader's CPU | Another job's slowest answer |
+|---|--:|--:|--:|
+| A first join of 16,384 ranks | 9.0 | 7.2 | 0.12 |
+| A restart's join of 12,288 | 2.9 | 0.9 | 0.04 |
+| Its restore | 128 | 21.6 | 0.08 |
+| A join of 24,576, with 2,048 new hosts | 6.0 | 4.9 | 0.53 |
+| A first join of 100,000 | 44 | 39 | 3.1 |
+
+The aims were 6 s of CPU for a join and its restore, 30 s for the largest join, and 0.3 s for another job, so all three are missed.
+The restore keeps the leader a sixth busy for as long as the hosts' shared cores make it last. At an eighth of the size, most of that was timers, the nodes' heartbeats and the benchmark's own probes. We have no profile at the full size.
+A first join costs about 3 ms for each host of eight ranks. Our guess for the 3.1 s is that even accepting and greeting 12,500 hosts queues, since the line begins only after the greeting.
+`fleet.py` could not start enough threads for 4,096 ranks on that machine, so it has no new figure.
