@@ -142,6 +142,11 @@ def test_a_reader_that_takes_a_live_job_for_failing_does_not_have_each_snapshot_
         network.retransmit()
         await asyncio.sleep(20)
         assert reader.is_over and not (reader.errors or live.errors) and live.outcomes[-10:] == ["held"] * 10
-        assert [each.is_rescue for each in history.commits] in (([True], [True, True]) if late_seconds else ([False],))
+        rescues.append([each.is_rescue for each in history.commits])
 
-    play(script, Shape(domains=3, hosts=3))
+    # The seed decides whether the new leader hears the reader before the hosts, and so before step 1 commits.
+    rescues: list[list[bool]] = []
+    for seed in range(3):
+        play(script, Shape(domains=3, hosts=3), seed)
+    assert all(each[1:] in ([], [True]) for each in rescues), rescues
+    assert [True, True] in rescues if late_seconds else [False] in rescues
