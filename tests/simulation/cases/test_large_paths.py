@@ -35,6 +35,7 @@ def verdicts(monkeypatch):
     monkeypatch.setattr("simulation.cases.test_snapshots.MODEL", Model("main", has_replicas=True))
     with as_if_large():
         yield found
+        monkeypatch.undo()  # Undone later, a patch of one of those limits would put the small value back for good.
 
 
 def spoil_reports_of_the_last_host(monkeypatch, spoil):
