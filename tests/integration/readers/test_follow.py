@@ -3,9 +3,12 @@
 import numpy as np
 import pytest
 from harness import PATIENCE, eventually, in_background, split, tensor_of
+from hosted import Hosted
 
 from integration.save.test_snapshots import snapshot
-from shardline import Admin, InvalidInputError, LaunchError, NotFoundError, NotSavedError
+from shardline import Admin, InvalidInputError, LaunchError, NotFoundError, NotSavedError, Shard
+from shardline.limits import MIB
+from shardline.worker.restore.choosing import Chooser
 
 
 class Followers:
@@ -71,6 +74,36 @@ def test_a_follower_of_held_leaves_a_snapshot_that_a_rewind_has_abandoned(store,
         followers.loops.clear()
         with pytest.raises(NotSavedError):
             job.each(lambda ckpt: ckpt.close())
+
+
+def test_a_follower_of_held_does_not_go_back_when_the_job_overwrites_its_only_arena(tmp_path, monkeypatch):
+    def take(step, differs=0):
+        def state_of(rank):
+            return {"w": Shard(np.full(MIB, step), (2 * MIB,), (rank * MIB,)), "b": np.full(1, rank * differs)}
+
+        return set(job.each(lambda ckpt: ckpt.snapshot(step, state_of(ckpt.rank)).wait(PATIENCE).status))
+
+    def overwrite_first(chooser, pin):
+        if pin.held and pin.held.step == 3:
+            assert take(4, differs=1) == {"failed"}
+        return pinned(chooser, pin)
+
+    pinned, state = Chooser._pinned, {"w": np.full(2 * MIB, 0)}
+    monkeypatch.setattr(Chooser, "_pinned", overwrite_first)
+    settings = {"SHARDLINE_MEMORY_BUDGET": "20MiB", "SHARDLINE_DISK_WRITES": "0", "SHARDLINE_SPILL_DIR": str(tmp_path)}
+    with (
+        Hosted(str(tmp_path / "store"), tmp_path / "logs", **settings) as store,
+        store.launch("run", 2, hosts=1) as job,
+        store.launch("run", 1, read_only=True) as readers,
+    ):
+        assert take(1) == {"staged"}
+        Admin(store.store).flush("run")
+        steps = readers.ranks[0].follow(state, held=True)
+        assert take(2) == {"staged"} and next(steps) == 2 and take(3) == {"staged"}
+        following = in_background(lambda: next(steps))
+        eventually(lambda: state["w"][-1] == 1)
+        assert take(5) == {"staged"} and following.result(PATIENCE) == 5 and (state["w"] == 5).all()
+        steps.close()
 
 
 def test_one_rank_keeps_its_step_though_the_others_have_gone_on(store, run):

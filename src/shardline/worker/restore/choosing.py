@@ -184,7 +184,10 @@ class Chooser:
                 warn_of_restored(pinned.pin)
                 if self.cursor and self.cursor.is_held:
                     point = pinned.pin.point
-                    self.cursor = Cursor(1, point.serial, point.step, True, (point.epoch, point.sequence))
+                    if pinned.pin.is_behind:  # The follower stays where it is, and yields nothing.
+                        self.cursor = Cursor(1, point.serial, self.cursor.step, True, self.cursor.snapshot)
+                    else:
+                        self.cursor = Cursor(1, point.serial, point.step, True, (point.epoch, point.sequence))
             settle_other_saves(self._link, self._timeout)  # another thread may have saved meanwhile
             restored = pinned.pin if pinned else None if self.cursor else pin
         except BaseException as error:
