@@ -51,6 +51,8 @@ One that takes the whole slack at once is still killed. Only memory that the ker
 
 **The README's loop is such a trainer,** as a tester found. Its gradients and Adam's temporaries take about a share, and are free when `snapshot` measures. With a share of 432 MiB and a limit above the plain trainer's peak, 4 of 4 launches were killed with 0.4 shares free, 4 of 4 with 1.2, 1 of 4 with 3, and 0 of 2 with 8. Some restarts died before any snapshot. Leaving each rank's peak free, and preparing no arena before the first step, are untried.
 
+A disk's room was at first measured once. A restart beside a dead job's parts then found too little, and only staged for the rest of its life. Now each snapshot of a host that lacks a disk has it measured again.
+
 Two agents under one limit both plan with all of it. Each now checks as it takes a mirror's pages, and both step down. That held from 1.3 to 8 shares of 256 MiB. With 1.2 the first arenas left 100 MiB for two agents' buffers, and a process was killed in both runs. With shares of 600 MiB none was.
 
 ## Saves under DDP

@@ -66,6 +66,7 @@ A reader with another layout wants a few blocks of each section, and no cache ab
 - **The last written snapshot was freed one round after its successor was held.** A rank that had waited for the outcome could find no arena.
 - **An agent that had replaced another waited for the next snapshot to settle its footing.** A rank with one arena never took one.
 - **A `flush` of a running job failed** when the job overwrote the snapshot that it wanted.
+- **A follower of `"held"` went back to the last commit** when the job overwrote what it was reading, and the later snapshot failed. The pin now says that its answer is behind, and the follower yields nothing for it. It still reads those bytes.
 - **A call that queued at a slow disk counted as hung.** Now it takes 20 s in which no call ends. Until that call returns, all others fail at once.
 
 An upload may still be reading an arena whose part has moved, and nothing tells the agent when a tier lets go of a section. So the agent watches a weak reference, and yields the arena only once that is dead or the upload is over.
