@@ -29,6 +29,8 @@ class Writing:
             self.use = int(snapshot.barrier.disk_use & (DiskUse.NEEDED | DiskUse.LACKING) or failed)
             self.is_crowded = bool(snapshot.barrier.disk_use & DiskUse.CROWDED)
             snapshot.is_on_disk = snapshot.is_on_disk or _is_complete_on_disk(snapshot)
+            if snapshot.is_on_disk and snapshot.is_chosen is None:  # An earlier leader has chosen it.
+                snapshot.is_being_written = self._is_being_written(snapshot, now)
         current = next((each for each in snapshots if each.attempt == self.attempt), None)
         if current and current.is_sound:
             current.is_being_written = self._is_being_written(current, now)
