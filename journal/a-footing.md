@@ -50,6 +50,7 @@ A trainer that took half of the free memory in two seconds then lived, from 1.6 
 One that takes the whole slack at once is still killed. Only memory that the kernel can drop would cure that, and shared memory has no such kind.
 
 **The README's loop is such a trainer,** as a tester found. Its gradients and Adam's temporaries take about a share, and are free when `snapshot` measures. With a share of 432 MiB and a limit above the plain trainer's peak, 4 of 4 launches were killed with 0.4 shares free, 4 of 4 with 1.2, 1 of 4 with 3, and 0 of 2 with 8. Some restarts died before any snapshot. Leaving each rank's peak free, and preparing no arena before the first step, are untried.
+With a budget of 150 MiB less than was free, 5 of 6 launches lived. The sixth had 173 MiB free and its arenas on the disk, and was killed a step after its restore.
 
 A disk's room was at first measured once. A restart beside a dead job's parts then found too little, and only staged for the rest of its life. Now each snapshot of a host that lacks a disk has it measured again.
 

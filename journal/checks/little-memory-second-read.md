@@ -16,5 +16,7 @@ A reader who had written none of them asked of each change: can a history that b
 | `test_imports_behind_snapshots`, `test_large_paths` | No. The patches follow the code, and the assertions are the same. |
 | `test_notice` | No. A worker without a launcher now always waits, and a real torchrun replaces the variable that stood for one. |
 | `test_memory_limits`, `test_spilling` | No. What was refused must now work. |
+| `test_rescue`: a reader that takes a live job for failing | No, though it is looser. Each of three seeds may still commit at most twice, which is the test's point. Without a late host, a needless rescue now passes in two of them. |
+| The drill of free snapshots | No. It watches from when the plan is stored, and that wait is bounded. A plan that took over a second would leave it no snapshot to watch. |
 
-`auditor.py` only notes when a plan is being stored. `progress.py`, `test_rescue.py` and `test_memory.py` had not changed.
+`auditor.py` only notes when a plan is being stored. `progress.py` and `test_memory.py` had not changed.
