@@ -21,7 +21,7 @@ def describe_protection(use: DiskUse, wants_mirror: bool, has_one_host: bool) ->
         return logging.WARNING, (
             "Some host has too little memory to hold snapshots there, so it uses its disk, as often as "
             f"SHARDLINE_DISK_WRITES allows. The newest that was written survives {failures}. One that is only staged "
-            "survives a crash of the workers between two copies."
+            "survives a crash of the workers until some host begins its next copy."
         )
     if DiskUse.FAILED in use:
         return logging.WARNING, (
