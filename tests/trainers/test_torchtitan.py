@@ -75,7 +75,8 @@ def assert_resumes_closely(job: Job, reference: Job, step: int) -> None:
 
 def warnings_of_shardline(job: Job) -> list[str]:
     """Steps are so short here that a save or a snapshot may well be skipped."""
-    return [line for line in job.log.splitlines() if " - shardline - " in line and "was skipped" not in line]
+    ours = (line for line in job.log.splitlines() if " - shardline - " in line)
+    return [line for line in ours if " - shardline - INFO - " not in line and "was skipped" not in line]
 
 
 def test_a_job_killed_during_a_save_resumes_exactly_and_on_another_layout(cluster: Cluster, start: Start) -> None:
