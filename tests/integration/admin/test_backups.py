@@ -54,7 +54,7 @@ def test_the_layout_of_an_import_does_not_grow_with_the_ranks_that_wrote_rows(he
         return Incoming(box, lambda: [whole[row, first : first + width].tobytes()])
 
     importer = Importer([chunk(row * 5 % 2048, first) for row in range(2048) for first in range(0, 4, width)])
-    assert len(tables.unpack_layout(importer._layout).boxes) == columns
+    assert len(next(tables.unpack_host_layouts([importer._layout])).boxes) == columns
     Admin(healthy.store).converse(lambda leader: importer.run(leader, run, 1, lambda _: None))
     with Checkpointer(healthy.store, run, host=healthy.host("host-0"), read_only=True) as ckpt:
         ckpt.restore(state := {"w": np.zeros_like(whole)})
