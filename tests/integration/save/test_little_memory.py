@@ -10,7 +10,8 @@ import sys
 import numpy as np
 import pytest
 from cgroups import memory_group
-from harness import eventually
+from harness import PATIENCE, eventually
+from hosted import Hosted
 
 from integration.save.test_memory import arenas_of
 from shardline.limits import MIB
@@ -82,6 +83,14 @@ def test_protection_falls_by_steps_and_the_log_says_so_once(tmp_path, way, free,
 def test_a_budget_counts_however_much_is_free(tmp_path):
     _, outcomes, log = run_job(tmp_path, "snapshot", 100, 8 * MIB, SHARDLINE_MEMORY_BUDGET="10MiB")
     assert outcomes == ["held"] * 4 and "so it uses its disk" in log
+
+
+def test_a_job_on_one_host_is_told_that_its_arenas_are_on_the_disk(tmp_path, caplog):
+    variables = {"SHARDLINE_MEMORY_BUDGET": "1MB", "SHARDLINE_SPILL_DIR": str(tmp_path)}
+    with Hosted(tmp_path / "store", tmp_path / "logs", **variables) as store, store.launch("run", 1) as job:
+        for step in range(1, 4):
+            assert job.ranks[0].snapshot(step, {"w": np.ones(4 * MIB, np.uint8)}).wait(PATIENCE).status == "held"
+    assert caplog.text.count("so it uses its disk") == 1
 
 
 def test_with_no_writes_left_a_state_that_fits_only_on_the_disk_skips_snapshots(tmp_path):

@@ -66,6 +66,8 @@ class Mover:
             return use
         if footing.arenas < ARENAS:
             use |= DiskUse.CROWDED
+        if not footing.is_in_memory:
+            use |= DiskUse.ARENAS
         if footing.arenas < 2 or (is_mirrored and not footing.mirrors):
             use |= DiskUse.NEEDED | (0 if footing.has_disk else DiskUse.SPENT | DiskUse.LACKING)
         if use & (DiskUse.NEEDED | DiskUse.DUE) and self._disk.wear.is_spent and not part.is_chosen:

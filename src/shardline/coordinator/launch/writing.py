@@ -25,9 +25,10 @@ class Writing:
     def advance(self, snapshots: Sequence[LeaderSave], now: float) -> None:
         """Call this before the snapshots get their outcomes."""
         for snapshot in snapshots:
-            failed = ((self.use or 0) | snapshot.barrier.disk_use) & DiskUse.FAILED
-            self.use = int(snapshot.barrier.disk_use & (DiskUse.NEEDED | DiskUse.LACKING) or failed)
-            self.is_crowded = bool(snapshot.barrier.disk_use & DiskUse.CROWDED)
+            use = snapshot.barrier.disk_use
+            failed = ((self.use or 0) | use) & DiskUse.FAILED
+            self.use = int(use & (DiskUse.NEEDED | DiskUse.LACKING) or use & DiskUse.ARENAS or failed)
+            self.is_crowded = bool(use & DiskUse.CROWDED)
             snapshot.is_on_disk = snapshot.is_on_disk or _is_complete_on_disk(snapshot)
             if snapshot.is_on_disk and snapshot.is_chosen is None:  # An earlier leader has chosen it.
                 snapshot.is_being_written = self._is_being_written(snapshot, now)

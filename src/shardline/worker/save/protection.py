@@ -17,7 +17,7 @@ def describe_protection(use: DiskUse, wants_mirror: bool, has_one_host: bool) ->
             "survives a crash of the workers, unless that comes in the middle of a copy. That, or the loss of a host, "
             f"goes back to the last commit. {_MORE}, or name a disk with room in SHARDLINE_SPILL_DIR."
         )
-    if DiskUse.NEEDED in use:
+    if use & (DiskUse.NEEDED | DiskUse.ARENAS):
         return logging.WARNING, (
             "Some host has too little memory to hold snapshots there, so it uses its disk, as often as "
             f"SHARDLINE_DISK_WRITES allows. The newest that was written survives {failures}. One that is only staged "
