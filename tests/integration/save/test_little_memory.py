@@ -14,7 +14,9 @@ from harness import PATIENCE, eventually
 from hosted import Hosted
 
 from integration.save.test_memory import arenas_of
+from shardline.errors import StagingError
 from shardline.limits import MIB
+from shardline.worker.save.on_disk import DiskArena
 
 SHARE = 256 * MIB
 WORKER = """
@@ -91,6 +93,20 @@ def test_a_job_on_one_host_is_told_that_its_arenas_are_on_the_disk(tmp_path, cap
         for step in range(1, 4):
             assert job.ranks[0].snapshot(step, {"w": np.ones(4 * MIB, np.uint8)}).wait(PATIENCE).status == "held"
     assert caplog.text.count("so it uses its disk") == 1
+
+
+@pytest.mark.parametrize("overlap", [False, True])
+def test_a_disk_that_fails_under_an_arena_costs_that_snapshot_and_not_the_trainer(tmp_path, monkeypatch, overlap):
+    def fail(*_):
+        raise StagingError("SHARDLINE_SPILL_DIR has failed")
+
+    variables, state = {"SHARDLINE_MEMORY_BUDGET": "1MB", "SHARDLINE_SPILL_DIR": str(tmp_path)}, {"w": np.ones(MIB)}
+    with Hosted(tmp_path / "store", tmp_path / "logs", **variables) as store, store.launch("run", 1) as job:
+        with monkeypatch.context() as patch:
+            patch.setattr(DiskArena, "put", fail)
+            outcome = job.ranks[0].snapshot(1, state, overlap=overlap).wait(PATIENCE)
+        assert outcome.status == "failed" and "has failed" in outcome.reason
+        assert job.ranks[0].snapshot(2, state).wait(PATIENCE).status == "held"
 
 
 def test_with_no_writes_left_a_state_that_fits_only_on_the_disk_skips_snapshots(tmp_path):
