@@ -55,6 +55,7 @@ class Conversation:
                 except Exception as error:
                     arena, trouble = None, error
                 self._allowances.note_taken(worker.member, message.taken)
+                self._allowances.note_dip(worker.member, message.dip)
                 launch.stage(worker, Staging(worker.channel, message, arena), trouble)
                 self._blanks.top_up()
             case api.Short():
@@ -142,6 +143,7 @@ class Conversation:
                     await calls.await_restored(self._context, launch.id.run, snapshot, call)
                 case api.MakeRoom():
                     call.still_waiting(StagingError(self._context.room.describe_spilling()))
+                    self._allowances.note_dip(self._worker.member, ask.dip)
                     obstacle, file = await self._allowances.grant(self._worker.member, ask.size)
                     self._blanks.top_up()
                     call.answer(api.RoomMade(obstacle, self._context.room.bucket_bytes), file)

@@ -29,12 +29,16 @@ if way != "restore":
     data[:] = 0
 state = {"w": Shard(data, (4 * count,), (rank * count,))}
 with Checkpointer(store, "run", rank=rank, world_size=4, launch=launch, host=f"{launch}-{rank // 2}") as ckpt:
+    if way == "after_a_peak":
+        np.ones(8 * count, np.uint8)
     print(flush=True), input()
     last = ckpt.restore(state) or 0
     assert data.min() == data.max() == last
     for step in range(last + 1, last + 5 * (way != "restore")):
         for _ in range(40 * (step == 3) * bool(growth)):
             grown.append(np.ones(growth // 40, np.uint8)), time.sleep(0.05)
+        if way == "with_gradients":
+            np.ones_like(data)
         data[:] = step
         call = ckpt.save if way == "save" else ckpt.snapshot
         said.append(call(step, state, overlap=way == "overlap").wait(100).status)
@@ -130,6 +134,14 @@ def test_saves_that_stage_more_than_snapshots_keep_to_one_arena(healthy):
 
 def test_a_trainer_that_grows_gets_memory_back(tmp_path):
     assert "failed" not in run_job(tmp_path, "snapshot", 7, growth=3)[1]
+
+
+def test_what_a_trainer_frees_between_steps_is_left_for_the_next(tmp_path):
+    assert run_job(tmp_path, "with_gradients", 1.7)[1] == ["held"] * 4
+
+
+def test_a_peak_from_before_the_restore_costs_no_memory(tmp_path):
+    assert run_job(tmp_path, "after_a_peak", 1.7, SHARDLINE_SPILL_DIR="/dev/shm")[1] == ["staged"] * 4
 
 
 def test_two_agents_under_one_limit_do_not_both_take_it(tmp_path):

@@ -36,6 +36,7 @@ class _Rank:
     size: int | None = None
     """What it stages, once it has said so."""
     taken: int = 0
+    dip: int | None = None
     told: Allowance | None = None
 
 
@@ -70,13 +71,17 @@ class Allowances:
         if rank := self._ranks.get(member.nonce):
             rank.taken = taken
 
+    def note_dip(self, member: LaunchMember, dip: int) -> None:
+        if rank := self._ranks.get(member.nonce):
+            rank.dip = dip
+
     def note_joined(self, member: LaunchMember) -> None:
         """Until the share is known, the ranks get equal parts of what is free."""
         if (rank := self._ranks.get(member.nonce)) and not rank.told:
-            free = self._room.budget_left()
+            free, ranks = self._room.budget_left(), max(len(self._writers()), 1)
             with contextlib.suppress(OSError):  # The worker looks for itself too.
                 free, self._private_bytes = self._measure(), private_bytes()
-            self._tell(rank, Allowance(self.footing, free / max(len(self._writers()), 1)))
+            self._tell(rank, Allowance(self.footing, free / ranks, ranks=ranks))
 
     def note_shortage(self) -> None:
         """A worker has found less memory than it was allowed. Its limit need not be this agent's."""
@@ -133,7 +138,7 @@ class Allowances:
             return math.inf
         to_come = footing.mirrors * share - self._mirror_bytes()  # It is negative while mirrors wait for the disk.
         if (margin := memory.margin(taken, self._private_bytes)) < 0:
-            self._fall_to(self._measure() + min(to_come, 0))
+            self._fall_to(self._measure(leaves_dips=False) + min(to_come, 0))
         elif margin < to_come + (share / 2 if footing.arenas == ARENAS else 0):  # The third gains little.
             self._fall_to((footing.arenas + footing.mirrors) * share - 1)
         return margin
@@ -182,7 +187,7 @@ class Allowances:
     def _decide(self) -> None:
         if not (share := self._share()):
             return
-        footing = self._choose()
+        footing, ranks = self._choose(), len(self._writers())
         for_arenas = min(self._memory, self._ceiling) - footing.mirrors * share if footing.is_in_memory else 0
         if not footing.arenas:  # With no disk, a worker may use the slack before it refuses.
             footing, for_arenas = Footing(1, 0), self._room.budget_left() + self.taken
@@ -191,10 +196,11 @@ class Allowances:
             self.footing = footing
             self._on_change()
         for rank in self._writers():
-            part = share / len(self._writers()) if rank.size is None else rank.size
+            part = share / ranks if rank.size is None else rank.size
             # Without a snapshot nothing is committed, so the budget of writes stops them only for so long.
             waits = self._room.disk.wear.is_spent and clock.now() < self._last_on_disk + rank.member.commit_every
-            self._tell(rank, Allowance(footing, for_arenas * max(part, 1) / share, footing.is_in_memory or not waits))
+            bytes_max, takes_snapshots = for_arenas * max(part, 1) / share, footing.is_in_memory or not waits
+            self._tell(rank, Allowance(footing, bytes_max, takes_snapshots, ranks))
 
     def _choose(self) -> Footing:
         writers = self._writers()
@@ -206,16 +212,22 @@ class Allowances:
             rank.told = allowance
             rank.channel.send(allowance)
 
-    def _measure(self) -> float:
-        return min(self._room.memory_for(self.taken, self._share() or math.inf), self._ceiling)
+    def _measure(self, leaves_dips: bool = True) -> float:
+        """A trainer that has made memory short is not in its dip."""
+        dips = _total([each.dip for each in self._writers()]) if leaves_dips else 0
+        return min(self._room.memory_for(self.taken, self._share() or math.inf, dips), self._ceiling)
 
     def _circumstances(self) -> tuple[int, int]:
         return self._share(), self._room.bytes_taken() - self.taken
 
     def _share(self) -> int:
-        """A rank that has not said its size yet is taken to be like the others."""
-        known = [each.size for each in self._writers() if each.size is not None]
-        return sum(known) * len(self._writers()) // max(len(known), 1)
+        return _total([each.size for each in self._writers()])
 
     def _writers(self) -> list[_Rank]:
         return [each for each in self._ranks.values() if each.member.epoch]
+
+
+def _total(figures: list[int | None]) -> int:
+    """A rank that has not said its figure yet is taken to be like the others."""
+    known = [each for each in figures if each is not None]
+    return sum(known) * len(figures) // max(len(known), 1)

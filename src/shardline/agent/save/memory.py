@@ -15,10 +15,10 @@ def room(folder: HostFolder | None) -> float:
     return _room_and_remedy(folder)[0]
 
 
-def room_with_slack(taken: int, folder: HostFolder | None, buffer_bytes: float) -> float:
+def room_with_slack(taken: int, folder: HostFolder | None, buffer_bytes: float, dips: int) -> float:
     """What a launch may take in all that has so much. Memory that is being freed counts, since arenas check again."""
     ours = taken + freeing.pending_bytes()
-    free = room(None) + ours
+    free = room(None) + ours - dips
     return min(free - max(free * _SLACK, buffer_bytes), room(folder) + ours)
 
 

@@ -11,13 +11,14 @@ from collections import deque
 import numpy as np
 
 from shardline.errors import StagingError
-from shardline.limits import MIB
+from shardline.limits import ARENAS, MIB
 from shardline.plan.footing import Footing
 from shardline.protocol.agent_api import Allowance, BlankFile, SignOfLife
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime.memory import RESERVE_BYTES, available_bytes
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.devices import PageLocker
+from shardline.worker.save.dip import Dip
 from shardline.worker.save.on_disk import DiskArena
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
@@ -48,6 +49,7 @@ class ArenaFiles:
 
     def __init__(self) -> None:
         self.allowance = Allowance(Footing(), math.inf)
+        self.dip = Dip()
         self.slots = weakref.WeakSet["ArenaSlot"]()
         self.blanks = deque[SharedMemory]()
         """Those in the agent's memory folder."""
@@ -68,6 +70,14 @@ class ArenaFiles:
     def close(self) -> None:
         self.blanks.clear()
         self._signs_of_life.clear()
+
+    def available(self) -> float:
+        """The free memory that the host's next step will not take. Its other ranks are taken to be like this one."""
+        return available_bytes() - self.dip.size * self.allowance.ranks
+
+    def has_room_to_spare(self, size: int) -> bool:
+        """Whether the best footing would fit, with all its mirrors."""
+        return self.available() - RESERVE_BYTES >= 2 * ARENAS * size * self.allowance.ranks
 
     def has_file_for(self, size: int) -> bool:
         return bool(self.blanks) and size <= self._bytes_max
@@ -142,9 +152,14 @@ class ArenaSlot:
         if locker:
             lock_pages_once(arena, locker)
 
-    def begin_preparing(self, size: int) -> None:
-        """Leave the locking to `prepare`, since that could spoil the capture of a CUDA graph on another thread."""
+    def begin_preparing(self, size: int, trains_on_host: bool) -> None:
+        """Leave the locking to `prepare`, since that could spoil the capture of a CUDA graph on another thread.
+
+        Leave it the pages too if the trainer's first step may need them.
+        """
         arena = self._arena_of(size)
+        if trains_on_host and not self._files.has_room_to_spare(size):
+            return
         with contextlib.suppress(RuntimeError):  # The process is at its limit of threads.
             self._take_own_thread()
             self._begin_touching(arena)
@@ -225,7 +240,8 @@ class ArenaSlot:
         def touch() -> None:
             try:
                 while is_wanted() and (start := self._touched_bytes) < arena.capacity:
-                    share = min(_require_room(arena.capacity, start, self._rank) / _SHARES, _TOUCHED_AT_ONCE)
+                    available = _require_room(arena.capacity, start, self._rank, self._files)
+                    share = min(available / _SHARES, _TOUCHED_AT_ONCE)
                     stop = min(start + int(share) // mmap.PAGESIZE * mmap.PAGESIZE, arena.capacity)
                     arena.allocate(start, stop - start)
                     np.asarray(arena.view)[start : stop : mmap.PAGESIZE] = 0
@@ -260,16 +276,16 @@ def _allocate(size: int, rank: int, files: ArenaFiles, file: SharedMemory | None
                 f"{_describe_need(size, rank)}, and may take {max(allowed, 0) / MIB:,.0f} MiB. Give the job more "
                 "memory or a larger SHARDLINE_MEMORY_BUDGET, or name a disk with room in SHARDLINE_SPILL_DIR."
             )
-        _require_room(size, 0, rank)
+        _require_room(size, 0, rank, files)
     try:
         return DiskArena(file, size) if file else files.new_arena(size)
     except OSError as error:
         raise StagingError(f"{_describe_need(size, rank)}, and cannot get that memory: {error.strerror}.") from error
 
 
-def _require_room(size: int, touched: int, rank: int) -> float:
+def _require_room(size: int, touched: int, rank: int, files: ArenaFiles) -> float:
     """Return the available bytes. The kernel would grant any size, and kill a process once the pages were touched."""
-    available = available_bytes()
+    available = files.available()
     if size > (room := touched + available - RESERVE_BYTES - size * _PAGE_TABLES):
         raise StagingError(
             f"{_describe_need(size, rank)}, and only {max(room, 0) / MIB:,.0f} MiB of memory are available to it. "
