@@ -49,12 +49,33 @@ With 0.4 shares free, a commit of 900 MB a host took 1.48 times as long as plain
 A trainer that took half of the free memory in two seconds then lived, from 1.6 to 8 shares. The footing never rises again after that, since the trainer's peak may come with every step.
 One that takes the whole slack at once is still killed. Only memory that the kernel can drop would cure that, and shared memory has no such kind.
 
-**The README's loop is such a trainer,** as a tester found. Its gradients and Adam's temporaries take about a share, and are free when `snapshot` measures. With a share of 432 MiB and a limit above the plain trainer's peak, 4 of 4 launches were killed with 0.4 shares free, 4 of 4 with 1.2, 1 of 4 with 3, and 0 of 2 with 8. Some restarts died before any snapshot. Leaving each rank's peak free, and preparing no arena before the first step, are untried.
+**The README's loop was such a trainer,** as a tester found. Its gradients and Adam's temporaries take about a share, and are free when `snapshot` measures. With a share of 432 MiB and a limit above the plain trainer's peak, 4 of 4 launches were killed with 0.4 shares free, 4 of 4 with 1.2, 1 of 4 with 3, and 0 of 2 with 8. Some restarts died before any snapshot. [The dip](#the-dip) cured that.
 With a budget of 150 MiB less than was free, 5 of 6 launches lived. The sixth had 173 MiB free and its arenas on the disk, and was killed a step after its restore.
 
 A disk's room was at first measured once. A restart beside a dead job's parts then found too little, and only staged for the rest of its life. Now each snapshot of a host that lacks a disk has it measured again.
 
 Two agents under one limit both plan with all of it. Each now checks as it takes a mirror's pages, and both step down. That held from 1.3 to 8 shares of 256 MiB. With 1.2 the first arenas left 100 MiB for two agents' buffers, and a process was killed in both runs. With shares of 600 MiB none was.
+
+## The dip
+
+At its first save, and at a `prepare` before that, each rank reads how far it is below its peak (`VmHWM` less `VmRSS`). The footing leaves the ranks' dips free, and so does each rank as it touches pages, taking the others to be like itself.
+
+- It is never read again, since the peak then includes arenas that may have gone, and no later call should pay for a read.
+- It counts only if the peak has risen since the join and the restore. Building a model on the host must not cost a footing, nor mapping the memory that a restore reads.
+- A restore still makes the first arena. If the whole state is on the host, it touches the pages only with six shares free. Otherwise the first call does, outside `stall_limit`, so that call stalls for longer. Six is the best footing, and no measured bound on a first step.
+
+The tester's loop ran on two ranks, crashed after step 5 and resumed on three. The dip was 215 MiB a rank, and then 188. Each row is one run of both launches, and all sums were right.
+
+| Shares free beyond the plain peak | Killed before | Killed now | Resumed from |
+|---|---|---|---|
+| 0.4 | 4 of 4 | 0 of 2 | 3 |
+| 1.2 | 4 of 4 | 0 of 2 | 5 |
+| 3 | 1 of 4 | 0 of 2 | 5 |
+| 8 | 0 of 2 | 0 of 2 | 5 |
+
+With 1.2 the arenas lie on the disk, since the agent and the slack need more than the 86 MiB that a share leaves.
+
+A trainer can still be killed if its steps stay below an earlier peak, if it saves or calls `prepare` before its first step, or if a child process has the peak. Resetting the peak would cure the first, but the figure is the program's. A peak that comes only once, as from compiling in the first step, is left free for good. An agent that measures in the middle of a step counts the dip twice, which errs towards the disk.
 
 ## Saves under DDP
 

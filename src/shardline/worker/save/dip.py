@@ -5,6 +5,9 @@ import math
 
 from shardline.runtime.memory import peak_and_resident_bytes
 
+_MARGIN = 1.25
+"""A step takes its memory faster than arenas can give way, so the slack alone is too little."""
+
 
 class Dip:
     """The process's peak includes arenas, so it says nothing of the trainer once saves have begun."""
@@ -26,4 +29,4 @@ class Dip:
             with contextlib.suppress(OSError, ValueError):
                 peak, resident = peak_and_resident_bytes()
                 if peak > self._old_peak:
-                    self.size = max(self.size, peak - resident)
+                    self.size = max(self.size, int((peak - resident) * _MARGIN))
