@@ -64,16 +64,16 @@ At its first save, and at a `prepare` before that, each rank reads how far it is
 - It counts only if the peak has risen since the join and the restore. Building a model on the host must not cost a footing, nor mapping the memory that a restore reads.
 - A restore still makes the first arena. If the whole state is on the host, it touches the pages only with six shares free. Otherwise the first call does, outside `stall_limit`, so that call stalls for longer. Six is the best footing, and no measured bound on a first step.
 
-The tester's loop ran on two ranks, crashed after step 5 and resumed on three. The dip was 215 MiB a rank, and then 188. Each row is one run of both launches, and all sums were right.
+The tester's loop ran on two ranks, crashed after step 5 and resumed on three. The dip was 215 MiB a rank, and then 188. All sums were right.
 
-| Shares free beyond the plain peak | Killed before | Killed now | Resumed from |
+| Shares free beyond the plain peak | Killed before | With the bare dip | With a quarter more |
 |---|---|---|---|
-| 0.4 | 4 of 4 | 0 of 2 | 3 |
-| 1.2 | 4 of 4 | 0 of 2 | 5 |
-| 3 | 1 of 4 | 0 of 2 | 5 |
-| 8 | 0 of 2 | 0 of 2 | 5 |
+| 0.4 | 4 of 4 | 0 of 4 | 0 of 3 |
+| 1.2 | 4 of 4 | 1 of 7 | 0 of 5 |
+| 3 | 1 of 4 | 0 of 2 | 0 of 2 |
+| 8 | 0 of 2 | 0 of 2 | 0 of 2 |
 
-With 1.2 the arenas lie on the disk, since the agent and the slack need more than the 86 MiB that a share leaves.
+**The bare dip failed.** With 1.2 shares one arena just fitted and left 127 MiB, of which a step beside the agent's first write took up to 118. What took the rest in the killed launch is not known. So a dip counts a quarter more, which is a guess. That puts the arenas on the disk with 1.2, and one launch with 1.45 kept its arena and lived.
 
 A trainer can still be killed if its steps stay below an earlier peak, if it saves or calls `prepare` before its first step, or if a child process has the peak. Resetting the peak would cure the first, but the figure is the program's. A peak that comes only once, as from compiling in the first step, is left free for good. An agent that measures in the middle of a step counts the dip twice, which errs towards the disk.
 
