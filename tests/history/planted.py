@@ -18,7 +18,7 @@ class Bug(NamedTuple):
 
 
 _FRESH_CHECKSUMS = {
-    "import Blocks, Segment,": "import Blocks, Segment, checksum_blocks,",
+    "import Blocks,": "import Blocks, checksum_blocks,",
     "    return part.checksums[": """    if WHEN and isinstance(part.content, InMemory):
         start, size = _span_of(segment, blocks)
         fresh = checksum_blocks(part.seal.id, start, part.content.spans(start, size))
@@ -61,7 +61,7 @@ BUGS = {
     ),
     "no-overlap": Bug("stall", "worker/save/saving.py", {"if not overlap:": "if True:"}),
     "no-stall-limit": Bug(
-        "stall", "worker/save/saving.py", {"copy.make(copying.started + self._stall_limit)": "copy.make(1e18)"}
+        "stall", "worker/save/saving.py", {"copy.make(copying.started + self._limit_of(copy))": "copy.make(1e18)"}
     ),
     "overwritten-memory": Bug(
         "bytes",

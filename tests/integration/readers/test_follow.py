@@ -72,8 +72,9 @@ def test_a_follower_of_held_leaves_a_snapshot_that_a_rewind_has_abandoned(store,
         Admin(store.store).rewind(run, 1)
         assert in_background(followers.next).result(PATIENCE) == 1
         followers.loops.clear()
-        with pytest.raises(NotSavedError):
-            job.each(lambda ckpt: ckpt.close())
+        for ckpt in job.ranks:
+            with pytest.raises(NotSavedError):
+                ckpt.close()
 
 
 def test_a_follower_of_held_does_not_go_back_when_the_job_overwrites_its_only_arena(tmp_path, monkeypatch):
