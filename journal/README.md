@@ -211,6 +211,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Fewer requests for the same memory](fewer-requests.md)
 - [What a host pays for each peer and request](what-a-host-pays-per-peer.md)
 - [Joins and restores of very large jobs](joins-and-restores-at-size.md)
+- [Timing the tenant and the leader](timing-the-tenant-and-the-leader.md)
 
 ## Testing and the tree
 
