@@ -57,9 +57,12 @@ def to_launcher() -> socket.socket | None:
 
 def to_this_process() -> socket.socket:
     """Return the agent's end of a new tie."""
-    for spent in [each for each in _own if _has_hung_up(each)]:
-        _own.remove(spent)
-        spent.close()
+    with contextlib.suppress(IndexError):
+        for _ in range(len(_own)):  # Ranks may be threads, so each takes a tie out before it looks at it.
+            if _has_hung_up(tie := _own.pop(0)):
+                tie.close()
+            else:
+                _own.append(tie)
     ours, theirs = socket.socketpair()
     ours.setblocking(False)
     _own.append(ours)
