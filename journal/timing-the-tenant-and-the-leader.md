@@ -44,6 +44,7 @@ The restore on 12,288 ranks lasted 172 s, since hundreds of hosts share each cor
 | `notice` | No step was redone, and a default restore took 74.2 s, since it waits for the commit. The job with `"held"` was cut at 450 s. |
 | `crash` | **It failed:** the first job ended, or lost a process, before it had resumed. We kept no log. |
 | `evicted`, with `--faster 25` | **All three tries were cut** at 140 s. |
+| Those two again, with `--faster 40 --store folder` and no other rows | Each of the two crashes and the eviction redid one step, and nothing was killed. That does not explain the failure. |
 
 The rows `plain memory dcp` ran twice, with `--store folder --step-seconds 2 --disk-seconds 0`. A plain copy took 139 ms both times. That is `np.copyto` on one thread a rank, so it is no floor.
 
@@ -88,3 +89,10 @@ Then `kills` ran with 600 MB for seven amounts of free memory side by side, whic
 | A host is lost (s) | 8.3, 7.9, 7.9 | 7.9, 7.6, 7.9 |
 
 The stalls and the restarts are no slower. **The constructor takes about 20 ms more,** for a cause that we have not traced. The restore from memory on 12 ranks may be 4% slower, and the cold one is 9% faster.
+
+## The full count
+
+One run of `python -m benchmarks.full_count --model dense --restores 2` on bedeb0f4 restored 3,072 ranks in 24.5 s, and 1,536 in 18.9 s. The cores waited 118 s for the VM's host. On another day 267a0b8a had taken 25.0 and 12.2 s. **So the restore is not halved, and the smaller one may have become slower.**
+
+`python -m benchmarks.scale.fleet --host-size 9MiB` **failed** in its first join, when a process of ranks died. We kept no log. Its 1,024 hosts may not fit in the machine's 128 GB.
+The bucket's restores and the first join of 100,000 ranks were not run.
