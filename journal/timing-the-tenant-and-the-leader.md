@@ -94,5 +94,6 @@ The stalls and the restarts are no slower. **The constructor takes about 20 ms m
 
 One run of `python -m benchmarks.full_count --model dense --restores 2` on bedeb0f4 restored 3,072 ranks in 24.5 s, and 1,536 in 18.9 s. The cores waited 118 s for the VM's host. On another day 267a0b8a had taken 25.0 and 12.2 s. **So the restore is not halved, and the smaller one may have become slower.**
 
-`python -m benchmarks.scale.fleet --host-size 9MiB` **failed** in its first join, when a process of ranks died. We kept no log. Its 1,024 hosts may not fit in the machine's 128 GB.
+`python -m benchmarks.scale.fleet --host-size 9MiB` **failed** in its first join, when a process of ranks died. We kept no log.
+With `--ranks-per-host 8 --hosts-per-rack 8 --snapshots 1` and the default size, it **failed** too, with "can't start new thread", just after its later commit. The kernel had killed nothing for memory, so both runs may have met the machine's limit on threads. We did not count them. Neither resumed, so no byte was checked. [The phases that ended](where-the-time-goes.md#a-run-on-one-machine) are recorded.
 The bucket's restores and the first join of 100,000 ranks were not run.

@@ -190,3 +190,13 @@ It took 294 core-hours, and the rehearsal 3. We had allowed 350, which left room
 The benchmark takes seven snapshots before it fails the job, and they used five minutes here. A repeat should take fewer, and should look at the stolen CPU in its first minute, since the measured rates did not show it in the median.
 The rehearsal showed that the benchmark counted three bytes for each request that is read in place. That was fixed before the large run.
 The warning that snapshots are held back is printed by every rank, in 77 different wordings. It came to 1,312 lines and 695 kB on one machine with 16 ranks.
+
+## A run on one machine
+
+`python -m benchmarks.scale.fleet --ranks-per-host 8 --hosts-per-rack 8 --snapshots 1` ran 4,096 ranks of bedeb0f4 on 32 cores. **It could not start a thread after the later save, and failed before any resume.** So it printed no limits, tails or shares, and these figures are from its log.
+
+| Seconds | Join | First save | First snapshot | Three later ones | Later save |
+|---|--:|--:|--:|--:|--:|
+| Took | 16.3 | 12.4 | 7.5 | 2.1 to 2.4 | 8.5 |
+| The slowest stall | | 1.4 | 0.71 | 0.47 to 0.55 | 0.63 |
+| The leader's CPU | 2.2 | 4.0 | 0.43 | 0.17 to 0.21 | 1.1 |
