@@ -44,7 +44,8 @@ The restore on 12,288 ranks lasted 172 s, since hundreds of hosts share each cor
 | `notice` | No step was redone, and a default restore took 74.2 s, since it waits for the commit. The job with `"held"` was cut at 450 s. |
 | `crash` | **It failed:** the first job ended, or lost a process, before it had resumed. We kept no log. |
 | `evicted`, with `--faster 25` | **All three tries were cut** at 140 s. |
-| Those two again, with `--faster 40 --store folder` and no other rows | Each of the two crashes and the eviction redid one step, and nothing was killed. That does not explain the failure. |
+| Those two again, with `--faster 40 --store folder` and no other rows | Each of the two crashes and the eviction redid one step, and nothing was killed. |
+| `crash` on a busy machine, with e3f74dd2 | With the default share and `--faster 20` it redid 0 and 1 steps. With 900 MB and `--faster 25` it **failed** as above. The arenas were on the disk, and the agent was killed with 1.65 GB of private memory while the new workers allocated. Its rescue had probably sized its buffers while the workers were dead. |
 
 The rows `plain memory dcp` ran twice, with `--store folder --step-seconds 2 --disk-seconds 0`. A plain copy took 139 ms both times. That is `np.copyto` on one thread a rank, so it is no floor.
 
