@@ -61,3 +61,7 @@ def test_every_planted_bug_still_fits_the_source() -> None:
 def test_a_planted_bug_is_found(bug: str) -> None:
     is_found, how = hunt(bug, seeds=2000, jobs=2)
     assert is_found, how
+
+
+def test_a_part_that_is_dropped_while_its_spill_waits_for_a_slow_disk_is_left_alone() -> None:
+    assert not simulate(1311049).violations
