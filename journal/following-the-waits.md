@@ -1,6 +1,6 @@
 # Following the waits of commits and restores
 
-[The last timings](timing-the-landed-code.md) left two regressions and a dozen misses, with guesses for causes. This time a hook in every process logged when each of some twenty functions began and ended, beside the disk's counters. The scripts are in `trial/` of 63af38b8.
+[The last timings](timing-the-landed-code.md) left two regressions and a dozen misses, with guesses for causes. This time a hook in every process logged when each of some twenty functions began and ended, beside the disk's counters. That ran on a trial commit near 99b0dc52, and its scripts were not kept.
 Times are in ms. Unless a figure says *busy*, it is from an idle EPYC VM with 32 cores, in one sitting with the hook on. The two ways of hashing and of taking loans took turns in the same workers.
 
 ## What each change gains
