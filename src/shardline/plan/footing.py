@@ -18,9 +18,6 @@ class Footing(msgspec.Struct, frozen=True):
     is_in_memory: bool = True
     """Whether the arenas are. Otherwise they are files in the spill folder."""
 
-    def can_hold(self, is_mirrored: bool) -> bool:
-        return self.has_disk or (self.arenas >= _KEPT_MIN and (self.mirrors > 0 or not is_mirrored))
-
 
 def choose_footing(share: int, memory: float, disk: float, is_mirrored: bool) -> Footing:
     """`memory` and `disk` are the bytes that the launch may take on this host, with those that it has already."""

@@ -237,6 +237,7 @@ def test_a_reader_gives_up_on_holders_whose_key_is_refused_and_nobody_on_a_full_
             await asyncio.sleep(100)
         await story.finish(new, 60)
         assert story.restored(new) == [step]
+        assert bool(warnings_of(story.cluster, new)) or step != 1
 
     tell(script, hosts=3)
 

@@ -148,5 +148,5 @@ def test_a_reader_that_takes_a_live_job_for_failing_does_not_have_each_snapshot_
     rescues: list[list[bool]] = []
     for seed in range(3):
         play(script, Shape(domains=3, hosts=3), seed)
-    assert all(each[1:] in ([], [True]) for each in rescues), rescues
+    assert all(each and each[1:] in ([], [True]) for each in rescues), rescues
     assert [True, True] in rescues if late_seconds else [False] in rescues
