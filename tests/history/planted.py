@@ -60,9 +60,7 @@ BUGS = {
         _UNWATCHED,
     ),
     "no-overlap": Bug("stall", "worker/save/saving.py", {"if not overlap:": "if True:"}),
-    "no-stall-limit": Bug(
-        "stall", "worker/save/saving.py", {"copy.make(copying.started + self._limit_of(copy))": "copy.make(1e18)"}
-    ),
+    "no-stall-limit": Bug("stall", "worker/save/saving.py", {"copy.make(limit)": "copy.make(1e18)"}),
     "overwritten-memory": Bug(
         "bytes",
         "agent/save/warm_cache.py",

@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+import queue
 import subprocess
 import sys
 import threading
@@ -15,6 +16,7 @@ import pytest
 from harness import PATIENCE, Cluster, in_background, outcome_of, split, tensor_of
 
 from shardline.worker.copy_thread import CopyThread
+from shardline.worker.logs import log
 from shardline.worker.save.staging import Copy
 
 ENDINGS = {
@@ -87,6 +89,27 @@ def test_an_overlapped_copy_is_given_up_at_the_stall_limit(healthy: Cluster) -> 
         save = job.ranks[0].save(1, {"w": tensor_of(1)}, overlap=True)
         save.wait_staged()
         assert save.wait(0).status == "failed" and "stall_limit" in save.wait(0).reason
+
+
+def test_a_slow_log_does_not_hold_the_trainer_past_the_stall_limit(healthy: Cluster) -> None:
+    is_released, lines = threading.Event(), queue.SimpleQueue[tuple[str, bool]]()
+
+    def overrun(copy: Copy, deadline: float) -> None:
+        time.sleep(max(deadline - time.monotonic(), 0) + 0.01)
+
+    def write_slowly(line: str, *values: object) -> None:
+        lines.put((line % values, is_released.wait(PATIENCE)))
+
+    with (
+        healthy.launch("slow-log", 1, stall_limit=2) as job,
+        mock.patch.object(Copy, "make", overrun),
+        mock.patch.object(log, "warning", write_slowly),
+    ):
+        save = job.ranks[0].save(1, {"w": tensor_of(1)})
+        assert save.wait(0).status == "failed"
+        is_released.set()
+        line, came_after_the_release = lines.get(timeout=PATIENCE)
+    assert "overran the stall_limit" in line and came_after_the_release
 
 
 def test_a_save_from_a_signal_handler_in_the_middle_of_a_copy_is_skipped(healthy: Cluster) -> None:
