@@ -101,6 +101,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [A notice is spent on the held snapshot first](the-held-snapshot-first.md)
 - [Snapshots are held at the slowest host's pace](slow-hosts.md)
 - [A term outlasts an outage of the catalog](training-through-outages.md)
+- [Which of a trainer's saves give way in an outage](trainers-in-an-outage.md)
 - [The leader asks the hosts that do not call](asking-late-hosts.md)
 - [A fence ends no snapshot](fences-end-no-snapshot.md)
 - [Giving a snapshot up](giving-a-snapshot-up.md)

@@ -1,6 +1,8 @@
 # Transformers and Lightning stand still while the store is out
 
-This is open. While the store is out, a save of the Transformers or the Lightning adapter waits for the one before it, and the training stands still.
+[Routine saves now give way](../trainers-in-an-outage.md), and only a best or a final one waits. The rest of this page is from before that.
+
+While the store is out, a save of the Transformers or the Lightning adapter waits for the one before it, and the training stands still.
 
 **Who found it.** An independent tester.
 

@@ -12,6 +12,14 @@ def is_fitting(trainer: Any) -> bool:
     return bool(trainer.state.fn == "fit" and not trainer.state.finished)
 
 
+def is_ending(trainer: Any) -> bool:
+    """Whether `fit` is known to train no further batch."""
+    epochs = trainer.fit_loop.epoch_progress.current
+    ended = epochs.ready if trainer.is_last_batch else epochs.processed
+    has_ended = 0 <= trainer.max_steps <= trainer.global_step or 0 <= trainer.max_epochs <= ended
+    return bool(has_ended or trainer.should_stop or trainer.interrupted or trainer.received_sigterm)
+
+
 def named_paths(trainer: Any) -> set[str]:
     """A `ModelCheckpoint` notes a path before it saves there, and by then has forgotten the one that this replaces."""
     lists = ((each.best_model_path, each.last_model_path, *each.best_k_models) for each in _savers(trainer))

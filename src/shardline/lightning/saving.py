@@ -29,6 +29,7 @@ from shardline.lightning.files import Pointer, own_path, real_path
 from shardline.lightning.finetuning import may_thaw
 from shardline.lightning.last import LAST, find_last, leave_last_to
 from shardline.lightning.older import remove_mark
+from shardline.lightning.outages import train_on_in_outages
 from shardline.lightning.paths import LATEST, Paths
 from shardline.lightning.run import Run, step_of
 from shardline.lightning.savers import is_emergency, is_fitting, named_paths
@@ -301,3 +302,4 @@ class SavesToShardline(Strategy):
 
 leave_last_to(SavesToShardline)
 fetch_for(SavesToShardline)
+train_on_in_outages(SavesToShardline)

@@ -11,6 +11,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, Literal
 
+import torch
 import torch.distributed as dist
 import transformers
 from transformers.trainer import TRAINER_STATE_NAME
@@ -60,7 +61,9 @@ class Trainer(transformers.Trainer):
         self._saved: int | None = None
         self._snapped: int | None = None
         self._generators: dict[str, Any] | None = None
-        self._has_best_weights = False
+        self._has_best_weights = self._may_leave_out = False
+        self._left_out: int | None = None
+        """The step of the last save that was due, if an outage of the store has kept it from being made."""
         super().__init__(*arguments, **keywords)
 
     def train(
@@ -83,7 +86,7 @@ class Trainer(transformers.Trainer):
         if rewind and type(source) is not int:
             raise InvalidInputError(f"`rewind` needs a step as `resume_from_checkpoint`, which is {source!r}.")
         with self._open() as self._ckpt, contextlib.ExitStack() as stack:
-            self._resumed = self._saved = self._snapped = None
+            self._resumed = self._saved = self._snapped = self._left_out = None
             self._rotation = Rotation(self._ckpt, self._limit)
             if isinstance(source, int) and source is not False:
                 self._asked, source = self._latest if source is True else source, None
@@ -152,10 +155,40 @@ class Trainer(transformers.Trainer):
             state["best_steps"], state["save_limit"] = self._rotation.best_steps, self._limit
         return state
 
+    def _maybe_log_save_evaluate(self, *arguments: Any, **keywords: Any) -> None:
+        self._may_leave_out = True
+        try:
+            super()._maybe_log_save_evaluate(*arguments, **keywords)
+        finally:
+            self._may_leave_out = False
+            if self._left_out is not None:
+                vars(self.callback_handler).pop("on_save", None)
+        if self._left_out == self.state.global_step == self.state.best_global_step:  # By its epoch's evaluation.
+            self._make_up()
+
+    def _leaves_out(self) -> bool:
+        """Whether a save gives way to the training, since the one before it waits for the store. All ranks agree."""
+        step = self.state.global_step
+        is_needed = self.control.should_training_stop or self.args.push_to_hub or self.state.best_global_step == step
+        outage = self._ckpt.wait_for_turn() if self._may_leave_out and not is_needed else ""
+        if not self.accelerator.reduce(torch.tensor(float(bool(outage)), device=self.args.device), "sum"):
+            return False
+        if outage:
+            log.warning("The save of step %d is left out, since an earlier one waits for the store. %s", step, outage)
+        self._left_out, self.control.should_save = step, False
+        self.callback_handler.on_save = lambda args, state, control: control  # No callback may take it for saved.
+        return True
+
+    def _make_up(self) -> None:
+        self._save_checkpoint(self.model_wrapped, None)
+        self.control = self.callback_handler.on_save(self.args, self.state, self.control)
+
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
         args, step = self.args, self.state.global_step
         if args.enable_jit_checkpoint and self.control.should_training_stop:
             self._ckpt.expect_the_end()  # Ranks that have had SIGTERM at different times get here apart, and hang.
+        if self._leaves_out():
+            return
         self._ckpt.wait()  # Transformers never asks whether a save was skipped. It is not, once all ranks have waited.
         self._rotation.rotate()
         is_best = self.state.best_global_step == step
@@ -165,7 +198,7 @@ class Trainer(transformers.Trainer):
             self.state.best_model_checkpoint = self._folder() if has_folder else None
         self.store_flos()
         self._rotation.follow(save := self._ckpt.save(step, self._to_save()))
-        self._saved = step
+        self._saved, self._left_out = step, None
         if has_folder:
             # The base class replaces and removes folders, which a job that may not write the run must leave alone.
             error = self._ckpt.error_for(outcome) if (outcome := save.wait()).reason else None
@@ -205,6 +238,8 @@ class Trainer(transformers.Trainer):
 
     def _finalize_training(self, *arguments: Any, **keywords: Any) -> Any:
         """The best weights may be loaded here, which must not be saved with the last step's optimizer."""
+        if self._left_out is not None:
+            self._make_up()
         if self.state.global_step == self._resumed and self._asked == "held":  # This waits for that step's rescue.
             self._saved = self._ckpt.restore({"trainer_state": ""})
         self._ckpt.wait()
