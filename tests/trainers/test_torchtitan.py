@@ -278,7 +278,8 @@ def test_initial_load_path_names_a_folder_or_a_run_and_a_restart_ignores_it(
 
 
 def test_a_job_resumes_from_a_folder_and_another_run_there_starts_from_it(hosted_folder, start, stock):
-    start(2, *TEXT, *use(hosted_folder, "base", store=f"{hosted_folder.store}/")).finish()
+    base = use(hosted_folder, "base", store=f"{hosted_folder.store}/")
+    start(2, *TEXT, *base, setup=wait_for_each_save).finish()  # Step 6 would be skipped while step 3 is in flight.
     path = "--checkpoint.initial_load_path", f"{hosted_folder.store}/base/step-6"
     fork = start(2, *TEXT, *use(hosted_folder, "fork"), *path, "--checkpoint.no-initial_load_model_only")
     assert_resumes_exactly(fork.finish(), stock, 6)

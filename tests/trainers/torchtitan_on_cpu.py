@@ -5,12 +5,10 @@ Nothing here knows of Shardline, and torchtitan's checkpoint code is left as it 
 
 # ruff: noqa: E402 (some patches must come before the imports)
 
-import sys
 import types
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
-from unittest.mock import MagicMock
 
 import torch
 import torch._dynamo
@@ -18,11 +16,6 @@ import torch._inductor.compile_fx
 from one_gloo_thread import use_one_gloo_thread
 from torch.distributed.fsdp import FSDPModule
 from torch.distributed.pipelining import schedules
-
-# torchtitan's kernels for experts import triton, and never run here. Torch's compiler has seen that there is none.
-_triton = MagicMock(__spec__=None, __path__=[])
-sys.modules.update({"triton": _triton, "triton.language": _triton.language})
-
 from torchtitan.tools import utils
 
 # The other modules copy these when they are imported.
@@ -47,8 +40,6 @@ from torchtitan.distributed import utils as distributed_utils
 from torchtitan.models import llama3
 from torchtitan.models.common.attention import ScaledDotProductAttention
 from torchtitan.models.llama3.config_registry import llama3_debugmodel
-
-del sys.modules["triton"], sys.modules["triton.language"]
 
 _NO_ACCELERATOR = {"use_pinned_memory": False, "use_non_blocking_copy": False}
 _set_divide_factor = FSDPModule.set_gradient_divide_factor
