@@ -57,3 +57,18 @@ All four stay on the list of bugs, in what is left of them. [Records with names 
 | Read ahead by a fixed number | It is a guess, and a save meanwhile would get a state that is beyond the trained batches. |
 | Read ahead for as long as the state stays the saved one | A state that has only the epoch's number stays so, and the whole epoch would be in memory. |
 | Load no state, as Lightning's file of an epoch's end does | It is exact wherever that file is, and deletes code. But an endless stream, which resumes exactly today and did in that release, would begin again. None of the 52 loaders gains. |
+
+## The stored bytes
+
+A reader who wrote neither adapter had 09a6c82a itself save two histories of each kind, and compared every tensor and every value of the two steps.
+
+| Trainer | The two histories | Entries | Those that differ |
+|---|---|---|---|
+| DeepSpeed, stage 2 | A layer's and the optimizer's own `state_dict` add a 0, or a 1. | 10 | None |
+| Lightning | A loader's state is the shard that it reads, of two. One job's epochs have the rows 0 to 3 each. The other's second epoch repeats only the last shard. Both stop after the first. | 15 | None |
+
+**DeepSpeed.** The two fresh programs can be the same, so no resume can give one a 0 and the other a 1.
+
+**Lightning.** The step does have the count of the batches so far, and so the ended epoch's length. That is 4 in both. Once they have loaded the state, both loaders give the rows 2 and 3, end with the saved state, and then give a whole pass. The first job must drop those two rows, and the second must train on them. So neither the bytes nor any amount of reading ahead tells them apart. Lightning's file of an epoch's end is exact for the first and wrong for the second, since it loads no state. To do the same would trade this loader for the endless streams that resumed exactly in that release.
+
+Both are faults of what that release saved. No step of this release has them, and the resume warns. So they have left the known issues, and the changelog's steps for an upgrade say what to do.
