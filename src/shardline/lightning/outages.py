@@ -21,7 +21,7 @@ _COUNTS = None, "step", "epoch"
 """A callback that monitors one of these keeps the newest checkpoints."""
 
 
-def train_on_in_outages(strategy: type) -> None:
+def train_on_in_outages(strategy: type[Any]) -> None:
     def run_of(trainer: Any) -> Any:
         return trainer.strategy._run if isinstance(trainer.strategy, strategy) else None
 

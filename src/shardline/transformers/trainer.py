@@ -161,8 +161,8 @@ class Trainer(transformers.Trainer):
             super()._maybe_log_save_evaluate(*arguments, **keywords)
         finally:
             self._may_leave_out = False
-            if self._left_out is not None:
-                vars(self.callback_handler).pop("on_save", None)
+            if "on_save" in vars(self.callback_handler) and self._left_out is not None:
+                del self.callback_handler.on_save
         if self._left_out == self.state.global_step == self.state.best_global_step:  # By its epoch's evaluation.
             self._make_up()
 
@@ -181,7 +181,7 @@ class Trainer(transformers.Trainer):
 
     def _make_up(self) -> None:
         self._save_checkpoint(self.model_wrapped, None)
-        self.control = self.callback_handler.on_save(self.args, self.state, self.control)
+        self.control: Any = self.callback_handler.on_save(self.args, self.state, self.control)
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
         args, step = self.args, self.state.global_step
