@@ -16,9 +16,13 @@ class Cursor(msgspec.Struct, frozen=True, array_like=True):
     """The `number` of the checkpoint that it has read last. It is None at the start, and 0 if the run was empty."""
     step: int | None = None
     is_held: bool = False
-    """Whether it reads the newest held snapshot each time. `commit` is then a serial, as in a `ResumePoint`."""
-    snapshot: tuple[int, int] = (0, 0)
-    """The epoch and sequence of the one that it has read last."""
+    """Whether it reads the newest held snapshot each time. `commit` is then the serial of the run's latest."""
+    place: tuple[int, int] = (0, 0)
+    """With `is_held`, the epoch and sequence of the snapshot or commit that it has read last."""
+    committed_step: int | None = None
+    """That of `commit`. A restart goes back no further."""
+    takeovers: int = 0
+    """The run's at that time."""
 
     def wants(self, step: int) -> bool:
         return step % self.every == 0

@@ -1,5 +1,7 @@
 """`follow` and `keep`."""
 
+import contextlib
+
 import numpy as np
 import pytest
 from harness import PATIENCE, eventually, in_background, split, tensor_of
@@ -77,7 +79,29 @@ def test_a_follower_of_held_leaves_a_snapshot_that_a_rewind_has_abandoned(store,
                 ckpt.close()
 
 
-def test_a_follower_of_held_does_not_go_back_when_the_job_overwrites_its_only_arena(tmp_path, monkeypatch):
+def test_a_follower_of_held_passes_over_the_steps_that_a_restart_makes_again(store, run):
+    with store.launch(run, 2) as job, store.launch(run, 3, read_only=True) as readers:
+        job.commit(1)
+        followers = Followers(readers, held=True)
+        assert snapshot(job, 2, 3) == {"held"} and followers.next() == 3
+        with store.launch(run, 2) as restart:
+            restart.each(lambda ckpt: ckpt.restore({}, 1))
+            assert snapshot(restart, 2) == {"held"}
+            following = in_background(followers.next)
+            with pytest.raises(TimeoutError):
+                following.result(2)
+            restart.commit(3)
+            assert snapshot(restart, 4) == {"held"} and following.result(PATIENCE) == 4
+        followers.loops.clear()
+        for ckpt in job.ranks:
+            with contextlib.suppress(LaunchError, NotSavedError):
+                ckpt.close()
+
+
+@pytest.mark.parametrize("has_a_commit", [True, False])
+def test_a_follower_of_held_does_not_go_back_when_the_job_overwrites_its_only_arena(
+    tmp_path, monkeypatch, has_a_commit
+):
     def take(step, differs=0):
         def state_of(rank):
             return {"w": Shard(np.full(MIB, step), (2 * MIB,), (rank * MIB,)), "b": np.full(1, rank * differs)}
@@ -87,9 +111,10 @@ def test_a_follower_of_held_does_not_go_back_when_the_job_overwrites_its_only_ar
     def overwrite_first(chooser, pin):
         if pin.held and pin.held.step == 3:
             assert take(4, differs=1) == {"failed"}
+            lost.append(pin.number)
         return pinned(chooser, pin)
 
-    pinned, state = Chooser._pinned, {"w": np.full(2 * MIB, 0)}
+    pinned, state, lost = Chooser._pinned, {"w": np.full(2 * MIB, 0)}, []
     monkeypatch.setattr(Chooser, "_pinned", overwrite_first)
     settings = {"SHARDLINE_MEMORY_BUDGET": "20MiB", "SHARDLINE_DISK_WRITES": "0", "SHARDLINE_SPILL_DIR": str(tmp_path)}
     with (
@@ -98,11 +123,13 @@ def test_a_follower_of_held_does_not_go_back_when_the_job_overwrites_its_only_ar
         store.launch("run", 1, read_only=True) as readers,
     ):
         assert take(1) == {"staged"}
-        Admin(store.store).flush("run")
+        if has_a_commit:
+            Admin(store.store).flush("run")
         steps = readers.ranks[0].follow(state, held=True)
         assert take(2) == {"staged"} and next(steps) == 2 and take(3) == {"staged"}
         following = in_background(lambda: next(steps))
-        eventually(lambda: state["w"][-1] == 1)
+        eventually(lambda: lost and readers.ranks[0]._protocol.member.restores_done > lost[0])
+        assert state["w"][-1] == 1 if has_a_commit else job.ranks[0].steps() == []
         assert take(5) == {"staged"} and following.result(PATIENCE) == 5 and (state["w"] == 5).all()
         steps.close()
 

@@ -19,7 +19,7 @@ from shardline.coordinator.launch.succession import owed_snapshots
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError, UnavailableError
 from shardline.format.following import Cursor
-from shardline.format.records import Held, Launch, Pin, ResumePoint, Run, Want
+from shardline.format.records import Held, Launch, Pin, Run, Want
 from shardline.limits import LOST_HOST_SECONDS
 from shardline.plan.ranks import name_ranks
 from shardline.protocol.coordinator_api import HostStatus
@@ -277,14 +277,11 @@ class Restores:
 
 
 def _has_news(run: Run, launches: Iterable[Saves], cursor: Cursor) -> bool:
-    """Whether a follower of "held" would get something else than it has."""
+    """Whether a follower of "held" would get a step to yield."""
     for saves in sorted(launches, key=lambda each: rules.seniority(each.ledger.record), reverse=True):
         for newest in (
             each for each in reversed(saves.ledger.uncommitted_snapshots()) if each.outcome and each.is_sound
         ):
-            return saves.ledger.record.epoch != cursor.snapshot[0] or newest.sequence > cursor.snapshot[1]
-    read = ResumePoint(serial=cursor.commit or 0, epoch=cursor.snapshot[0], sequence=cursor.snapshot[1])
-    lenders = (each for each in run.launches if each.epoch == read.epoch and each.committed_sequence < read.sequence)
-    if any(rules.is_void(run, each) for each in lenders):  # as after a rewind
-        return True
-    return cursor.commit is None or any(each.serial != rules.serial_of(run, read) for each in run.checkpoints[-1:])
+            snapshot = newest.attempt.step, saves.ledger.record.epoch, newest.sequence
+            return rules.next_held(run, cursor, snapshot) is not None
+    return cursor.commit is None or rules.next_held(run, cursor, None) is not None

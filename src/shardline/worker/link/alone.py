@@ -11,6 +11,7 @@ from typing import TypeVar, cast
 import msgspec
 
 from shardline.errors import InvalidInputError, UnavailableError
+from shardline.format.following import Cursor
 from shardline.format.records import Pin
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember
@@ -84,8 +85,8 @@ class LoneClient(AgentClient):
         if agreed != _FAILED:
             self.locked(self.protocol.end_description)
             again = api.Resolve(ask.call, number=self.protocol.begin_restore(), step=agreed[0])
-            if _choice_in(pin := self._resolve(again, timeout)) == agreed:
-                return pin
+            if _choice_in(theirs := self._resolve(again, timeout)) == agreed:
+                return _followed(theirs, pin.next_cursor or ask.cursor)
         why = "has failed to choose one" if agreed == _FAILED else f"has chosen step {agreed[0]}, which has gone since"
         raise UnavailableError(f"All ranks must read one checkpoint, and rank 0 {why}. Restore again on all ranks.")
 
@@ -95,6 +96,14 @@ class LoneClient(AgentClient):
 
 def _numbered(ask: api.Resolve, call: int) -> api.Resolve:
     return msgspec.structs.replace(ask, call=call)
+
+
+def _followed(pin: Pin, own: Cursor | None) -> Pin:
+    """A follower of "held" goes to rank 0's step, and not to the one that it had chosen itself."""
+    if not (own and own.is_held and (read := pin.checkpoint)):
+        return pin
+    cursor = Cursor(1, read.serial, read.step, True, (read.epoch, 0), read.step, own.takeovers)
+    return msgspec.structs.replace(pin, next_cursor=cursor)
 
 
 def _choice_in(pin: Pin) -> Choice:

@@ -104,11 +104,13 @@ class Chooser:
                         raise
                     log.warning("This follower has to skip step %s of run %r. %s", self.cursor.step, self._run, error)
                     continue
+                except FallBackError as error:
+                    if error.pin.source:
+                        raise
+                    continue
                 finally:
                     cursor, self.cursor = self.cursor, None
-                # A snapshot that has been committed since is no news.
-                is_same = is_held and before.snapshot != (0, 0) == cursor.snapshot and cursor.step == before.step
-                if cursor != before.waiting() and not (is_same or cursor.snapshot == before.snapshot != (0, 0)):
+                if cursor != before.waiting():
                     yield result
                 elif before.commit is None:
                     log.warning("Run %r has no checkpoint yet, so this follower waits for its first.", self._run)
@@ -182,12 +184,7 @@ class Chooser:
             if pinned:
                 pinned.settle()
                 warn_of_restored(pinned.pin)
-                if self.cursor and self.cursor.is_held:
-                    point = pinned.pin.point
-                    if pinned.pin.is_behind:  # The follower stays where it is, and yields nothing.
-                        self.cursor = Cursor(1, point.serial, self.cursor.step, True, self.cursor.snapshot)
-                    else:
-                        self.cursor = Cursor(1, point.serial, point.step, True, (point.epoch, point.sequence))
+                self.cursor = self.cursor and (pinned.pin.next_cursor or self.cursor)
             settle_other_saves(self._link, self._timeout)  # another thread may have saved meanwhile
             restored = pinned.pin if pinned else None if self.cursor else pin
         except BaseException as error:
@@ -240,4 +237,6 @@ def until_it_stands(pinned: Pinned, read: Callable[[Pinned], T]) -> T:
         try:
             return read(pinned)
         except FallBackError as error:
+            if not error.pin.source:  # A follower waits for the next snapshot.
+                raise
             pinned.fall_back(error.pin)

@@ -19,7 +19,7 @@ from shardline.coordinator.records.rules.branching import (
     is_needed,
     set_parent,
 )
-from shardline.coordinator.records.rules.following import awaited_by, stop_following
+from shardline.coordinator.records.rules.following import awaited_by, next_held, stop_following
 from shardline.coordinator.records.rules.keeping import is_protected, require_may_keep, set_kept
 from shardline.coordinator.records.rules.launches import (
     begin_launch,
@@ -126,6 +126,7 @@ __all__ = [
     "may_hold_a_snapshot",
     "may_return_with_a_snapshot",
     "may_store_a_plan",
+    "next_held",
     "note_archive",
     "note_change",
     "note_held",

@@ -32,10 +32,40 @@ def awaited_by(run: Run, launch: Launch) -> Cursor | None:
     return follower.cursor if follower and not has_news else None
 
 
+def next_held(run: Run, cursor: Cursor, snapshot: tuple[int, int, int] | None) -> Cursor | None:
+    """Where a follower of "held" is after this snapshot, or else the latest commit. Return None if that is no news.
+
+    The snapshot is given as its step, epoch and sequence. A failure never takes the follower back: it passes over what
+    the job falls back to, and over the lost steps that a restart makes again. It goes back only where the job means to.
+    """
+    latest = run.checkpoints[-1] if run.checkpoints else None
+    if not (found := snapshot or (latest and (latest.step, latest.epoch, _sequence_of(run, latest)))):
+        return None
+    step, place, serial = found[0], found[1:], latest.serial if latest else 0
+    if cursor.step is None or run.takeovers != cursor.takeovers:
+        is_news = (step, place) != (cursor.step, cursor.place)
+    elif not snapshot and serial == cursor.commit:
+        is_news = False
+    else:
+        has_gone_further_back = cursor.committed_step is not None and step < cursor.committed_step
+        is_meant = place > cursor.place and (place[0] == cursor.place[0] or has_gone_further_back)
+        is_news = step > cursor.step or is_meant
+    return Cursor(1, serial, step, True, place, latest.step if latest else None, run.takeovers) if is_news else None
+
+
 def stop_following(run: Run, token: str) -> None:
     for launch in run.launches:
         if launch.token == token:
             launch.follower = None
+
+
+def _sequence_of(run: Run, checkpoint: Checkpoint) -> int:
+    """The record has only that of each launch's last commit. Any other counts as the launch's first."""
+    for launch in (each for each in run.launches if each.epoch == checkpoint.epoch):
+        commit = launch.last_snapshot_commit or launch.last_commit
+        if commit and commit.point and commit.point.serial == checkpoint.serial:
+            return launch.committed_sequence
+    return 0
 
 
 def _describe_missed(run: Run, cursor: Cursor, follower: Follower | None) -> str:

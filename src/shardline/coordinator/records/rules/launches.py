@@ -148,6 +148,7 @@ def take_over(run: Run, job: int, epoch: int) -> None:
     for launch in run.launches:
         disown(run, launch.token)
         launch.owes_commit = False
+    run.takeovers += 1
     fence(run, job, epoch)
 
 
