@@ -29,9 +29,24 @@ On kernel file systems and in buckets no run ever moves, and the requests are th
 B can never tell whether it has seen A's last record, since no bound on the cache's age can be read. That leaves two choices, each between histories that B cannot tell apart.
 
 - **A save that was open when its host died.** A may have committed it, so it keeps its space. That is one partial save for each host that is lost during an upload.
-- **A step that both lines list.** A `keep` of it may be hidden. If B never retired such a step, every restart would leak, so B's retention takes it in its turn. The `keep` is lost if that comes before the mount shows it, which for the latest step takes `keep_last` commits.
+- **A step that both lines list.** A `keep` of it may be hidden. If B never retired such a step, every restart would leak, so B's retention takes it in its turn. That cost the step if it came before the mount showed the `keep`, which for the latest step takes `keep_last` commits.
 
-A second reader found that this binds only B. A can save the step: `keep` could commit a copy of it under a new serial, which B never declares dead unseen, and which turns up like any other commit. That costs a copy for each `keep` on such a mount. It is not built, so the loss is [a known issue](../docs/known-issues.md#losses).
+A second reader found that this binds only B. A can save the step: `keep` could commit a copy of it under a new serial, which B never declares dead unseen, and which turns up like any other commit.
+
+## Twins
+
+That rule is built (`coordinator/run/twins.py`). A `keep` on such a mount writes three records: the `keep`, the serial of a *twin*, and that the twin is whole. Between the last two the coordinator copies the step's objects and reads them back. So a line that knows the twin's serial knows the `keep` too, and one that does not cannot delete the twin. When two lines are joined and one has retired the step, the twin takes its place. Otherwise nobody reads it, and it goes with the `keep`.
+
+| Option | Why not |
+|---|---|
+| Replace the step by its copy, which takes no lasting room | Retention, rewinds and the test for a stale resume all order checkpoints by serial, so an old step would become the newest. A reader of the original would also lose it. |
+| Rename or link the objects | A rename takes the step from B, which may be resuming from it. Many such mounts have no links. |
+| A marker beside the step's objects | The mount hides that as it hides the record. |
+| Drop the twin once a second host has seen the `keep` | A third may have an older view still. |
+
+It costs twice the room for each kept step on such a mount, and `keep` takes as long as one write and two reads of the step. That was not timed on a real mount. If the copy fails, `keep` raises and says so, and the step stays kept on its own line. A worker's `keep` gives up at its `timeout`, while the copy goes on, and the next call waits for the same one.
+
+## The tests
 
 `tests/simulation/cases/test_forks.py` has mounts that show old records and overwrite names, while the saves' folders are fresh, which is the worst for deletions.
 

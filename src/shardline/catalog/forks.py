@@ -11,6 +11,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from shardline.format.records import Checkpoint, Run
 from shardline.format.run_log import Entry
 from shardline.format.store import Serials
 
@@ -54,8 +55,14 @@ def merge(ours: Entry, theirs: Entry) -> Entry:
 
     They are like an old job's commits behind a restart's restore: the latest, unless we have one of our own by now.
     """
-    run, other = copy.deepcopy(ours.run), theirs.run
+    run, other = copy.deepcopy(ours.run), copy.copy(theirs.run)
     we, they = Serials(_ENDLESS, (), _undecided(ours)), Serials(_ENDLESS, (), _undecided(theirs))
+    run.checkpoints, other.checkpoints = _with_twins(run, they, other), _with_twins(other, we, run)
+    known = {each.serial for each in other.twins}
+    run.twins = [
+        each for each in run.twins if not they.has_issued(each.serial) or (each.is_whole and each.serial in known)
+    ]
+    run.twins += [each for each in other.twins if each.is_whole and not we.has_issued(each.serial)]
     listed = {each.serial for each in other.checkpoints}
     found = [each for each in other.checkpoints if not we.has_issued(each.serial)]
     stay = [each for each in run.checkpoints if each.serial in listed or not they.has_issued(each.serial)]
@@ -81,10 +88,23 @@ def merge(ours: Entry, theirs: Entry) -> Entry:
     return msgspec.structs.replace(ours, run=run, unknown=unknown, taken=ours.taken | {theirs.line: theirs.number})
 
 
+def _with_twins(run: Run, they: Serials, other: Run) -> list[Checkpoint]:
+    """Where the other line has retired a step that this one has kept, its twin takes its place."""
+    listed = {each.serial for each in other.checkpoints}
+
+    def is_dead(serial: int) -> bool:
+        return they.has_issued(serial) and serial not in listed
+
+    whole = (each for each in run.twins if each.is_whole)
+    twins = {each.original: each.serial for each in whole if is_dead(each.original) and not is_dead(each.serial)}
+    return [msgspec.structs.replace(each, serial=twins.get(each.serial, each.serial)) for each in run.checkpoints]
+
+
 def _undecided(entry: Entry) -> Ranges:
     """The serials that this record knows neither as committed nor as dead."""
     run = entry.run
     opened = [*(each.open.serial for each in run.launches if each.open), *(each.serial for each in run.arrivals)]
+    opened += [each.serial for each in run.twins if not each.is_whole]
     return _joined([*entry.skipped, *((each, each + 1) for each in opened), (run.next_serial, _ENDLESS)])
 
 

@@ -4,9 +4,13 @@ import asyncio
 
 import pytest
 
+from shardline.admin.access import Storage
 from shardline.catalog.run_log import RunLog
+from shardline.errors import RefusedError, StorageError
 from shardline.objects.interface import Listing
 from shardline.objects.mounts import Mount
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Keep
 from simulation.cluster import format_trace
 from simulation.history import History
 from simulation.loop import Loop
@@ -80,6 +84,14 @@ class Mounts:
         """The program compares the bytes."""
         await self.finish(self.job("host1", Action("restore", step=step), read_only=True))
         return self.history.restores[-1].version
+
+    async def keep(self, host, step, is_kept=True):
+        async def command():
+            async with Storage(self.cluster.objects_of(process, 30), 30).connect() as router:
+                await router.call(Keep("main", step, is_kept), Done)
+
+        process = self.cluster.new_process(f"keep{self.cluster.loop.now}", host)
+        await process.spawn(command())
 
     def saves(self):
         return {int(name.split("/")[2]) for name in self.cluster.bucket.under("main/saves")}
@@ -157,5 +169,78 @@ def test_a_job_that_only_seems_dead_loses_none_of_the_commits_that_it_keeps(monk
         mounts.stale.clear()
         mounts.lose("host0")
         assert [(await mounts.restore(step)).launch for step in (2, 3, 4, 5)] == [old.launch] * 2 + [new.launch] * 2
+
+    tell(script, monkeypatch)
+
+
+@pytest.mark.parametrize("agrees_after", [0, 6], ids=["before it is retired", "after it is retired"])
+@pytest.mark.parametrize("step", [1, 2])
+@pytest.mark.parametrize("is_beside_the_job", [False, True])
+def test_a_keep_that_a_restart_could_not_see_costs_no_step(step, agrees_after, is_beside_the_job, monkeypatch):
+    async def script(mounts):
+        old = mounts.job("host0", Action("restore"), *saves(2), *[Action("save", 1e6)] * is_beside_the_job)
+        await asyncio.sleep(20)
+        mounts.freeze("host1")
+        await mounts.keep("host0", step)
+        old.kill()
+        await asyncio.sleep(30)
+        mounts.lose("host0")
+
+        await mounts.finish(mounts.job("host1", Action("restore"), *saves(agrees_after)))
+        await asyncio.sleep(100)
+        mounts.stale.clear()
+        await mounts.finish(mounts.job("host1", Action("restore"), *saves(3)))
+        await asyncio.sleep(100)
+        assert (await mounts.restore(step)).launch is old.launch
+        run = await mounts.run()
+        assert run.kept_steps == [step] and [each.step for each in run.checkpoints][-1] == 5 + agrees_after
+        assert len(mounts.saves()) == 3 + (not agrees_after)
+
+    tell(script, monkeypatch)
+
+
+def test_a_step_that_has_come_back_outlasts_the_next_record_of_its_line(monkeypatch):
+    async def script(mounts):
+        await mounts.finish(old := mounts.job("host0", Action("restore"), *saves(2)))
+        await asyncio.sleep(100)
+        mounts.freeze("host0"), mounts.freeze("host1")
+        mounts.cluster.network.cuts += [({"host0"}, {"host1"}), ({"host1"}, {"host0"})]
+        await mounts.keep("host0", 1)
+        await mounts.finish(mounts.job("host1", Action("restore"), *saves(3)))
+        del mounts.stale["host1"]
+        assert (await mounts.restore(1)).launch is old.launch
+        with pytest.raises(RefusedError, match="missing or cut short"):  # the other line has deleted it
+            await mounts.keep("host0", 2)
+        await mounts.finish(mounts.job("host1", Action("restore"), *saves(1)))
+        await asyncio.sleep(100)
+        assert (await mounts.restore(1)).launch is old.launch
+
+    tell(script, monkeypatch)
+
+
+def test_a_twin_is_made_once_however_slowly_and_goes_with_the_keep(monkeypatch):
+    async def script(mounts):
+        async def put_badly(*arguments):
+            if not is_failing:
+                await asyncio.sleep(100)
+                return await put(*arguments)
+            raise StorageError("The disk is full.")
+
+        job = mounts.job("host0", Action("restore"), *saves(2), Action("save", 1e6))
+        await asyncio.sleep(20)
+        put, is_failing, before = _Connection.put, True, mounts.saves()
+        monkeypatch.setattr(_Connection, "put", put_badly)
+        with pytest.raises(RefusedError, match=r"could still retire it.*The disk is full"):
+            await mounts.keep("host0", 1)
+        assert (await mounts.run()).kept_steps == [1] and not (await mounts.run()).twins
+        is_failing = False
+        await asyncio.gather(mounts.keep("host0", 1), mounts.keep("host0", 1))
+        await mounts.keep("host0", 1)
+        assert len(mounts.saves() - before) == 1
+        await mounts.keep("host0", 1, False)
+        await asyncio.sleep(10)
+        assert mounts.saves() == before
+        job.kill()
+        await asyncio.sleep(10)
 
     tell(script, monkeypatch)

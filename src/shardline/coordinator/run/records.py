@@ -23,6 +23,7 @@ from shardline.format.records import Launch, Run
 from shardline.format.run_log import Entry
 from shardline.hosting.seats import unpack_seat
 from shardline.hosting.visiting import has_newer_job, refusal_by_older_job
+from shardline.objects.interface import Objects
 from shardline.objects.patient import PATIENCE_SECONDS
 from shardline.protocol.agent_api import STORAGE_FAILS
 from shardline.runtime import clock
@@ -77,6 +78,10 @@ class LogRecords:
     @property
     def runs(self) -> Mapping[str, Run]:
         return {self._log.run: self.entry.run} if self.entry.number or self.entry.guests else {}
+
+    @property
+    def objects(self) -> Objects:
+        return self._log.objects
 
     @property
     def fence(self) -> Self:
@@ -234,6 +239,7 @@ class LogRecords:
                         raise
                     continue
                 self._sign(before, draft)
+                rules.drop_needless_twins(draft.run)
                 writes = writes_anyway or draft != before
                 if await (self._append(before, draft) if writes else self._is_newest(before)):
                     return result

@@ -20,7 +20,7 @@ from shardline.coordinator.records.rules.branching import (
     set_parent,
 )
 from shardline.coordinator.records.rules.following import awaited_by, next_held, stop_following
-from shardline.coordinator.records.rules.keeping import is_protected, require_may_keep, set_kept
+from shardline.coordinator.records.rules.keeping import drop_needless_twins, is_protected, require_may_keep, set_kept
 from shardline.coordinator.records.rules.launches import (
     begin_launch,
     complete_launch,
@@ -106,6 +106,7 @@ __all__ = [
     "described_snapshot",
     "disown",
     "drop_branches",
+    "drop_needless_twins",
     "find_held",
     "find_launch",
     "find_step",

@@ -33,4 +33,5 @@ def open_serials(run: Run) -> list[int]:
 
 
 def live_serials(run: Run) -> tuple[int, ...]:
-    return (*readable(run), *open_serials(run), *(each.serial for each in (*run.arrivals, run.plan) if each))
+    others = (*run.arrivals, *run.twins, run.plan)
+    return (*readable(run), *open_serials(run), *(each.serial for each in others if each))
