@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Collection, Coroutine, Iterator
+from collections.abc import Callable, Collection, Coroutine, Iterator
 from dataclasses import dataclass
 from typing import Any
 
@@ -65,7 +65,14 @@ class LeaderSettings:
 
 
 class Leader:
-    def __init__(self, leadership: Leadership, client: Client, settings: LeaderSettings, reach: Connectivity) -> None:
+    def __init__(
+        self,
+        leadership: Leadership,
+        client: Client,
+        settings: LeaderSettings,
+        reach: Connectivity,
+        on_serving: Callable[[], None] = lambda: None,
+    ) -> None:
         self._leadership = leadership
         self._client = client
         self._settings = settings
@@ -90,6 +97,7 @@ class Leader:
         self._opening: Opening | None = None
         """None until the records are loaded. No node is heard before that."""
         self._is_serving = False
+        self._on_serving = on_serving
         self._ended = asyncio.Event()
 
     async def run(self) -> None:
@@ -156,6 +164,10 @@ class Leader:
         return self._admission.store_id and lineage.first_id(self._admission.store_id)
 
     @property
+    def is_serving(self) -> bool:
+        return self._is_serving
+
+    @property
     def is_blank_or_behind(self) -> bool:
         return self._opening is not None and (not self.store_id or self._opening.is_lost())
 
@@ -179,6 +191,7 @@ class Leader:
         self._spawn_vital(self._tolerances.run())
         self._spawn_vital(self._maintenance.run())
         self._is_serving = True
+        self._on_serving()
         log.info("Leading, with %d of %d nodes up", len(self._registry.up()), len(self._registry.nodes))
         self._registry.changed.fire()
         while True:

@@ -40,10 +40,13 @@ class Heartbeat(Message):
     valid_seconds: Annotated[float, msgspec.Meta(ge=0, le=HEARTBEAT_VALID_SECONDS_MAX)]
     hosts: WorldSize = 1
     """A combiner speaks for its whole group."""
+    held_seconds: Annotated[float, msgspec.Meta(ge=0, le=HEARTBEAT_VALID_SECONDS_MAX)] = 0
+    """A coordinator that does not serve answers after this long, or as soon as it does."""
 
 
 class Heard(Message):
     is_leader: bool
+    serves: bool = False
 
 
 CALLERS_MAX = 32

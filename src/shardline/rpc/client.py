@@ -236,10 +236,30 @@ class LeaderClient:
         """The standby to try first, from the time that it was needed until the leader answers directly again."""
         self._answering: set[str] = set()
         """Those that have answered the last heartbeat. After a failure they come first, however many are silent."""
+        self._standing_by: set[str] = set()
+        """Those that answered the last heartbeat, and did not serve."""
+        self._open_calls: dict[asyncio.Timeout, None] = {}
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float = 0) -> R:
-        """`held_seconds` is how long the request asks the leader to hold its answer back."""
-        deadline, silence = clock.now() + self.patience, self._silence_seconds + held_seconds
+        """`held_seconds` is how long the request asks the leader to hold its answer back.
+
+        A call begins anew when a standby takes over, since it may be waiting for a leader that will never answer.
+        """
+        deadline = clock.now() + self.patience
+        while True:
+            until_takeover = asyncio.timeout(None)
+            try:
+                async with until_takeover:
+                    self._open_calls[until_takeover] = None
+                    return await self._call_in_turn(request, reply_type, held_seconds, deadline)
+            except TimeoutError:
+                if not until_takeover.expired():
+                    raise
+            finally:
+                self._open_calls.pop(until_takeover, None)
+
+    async def _call_in_turn(self, request: Message, reply_type: type[R], held_seconds: float, deadline: float) -> R:
+        silence = self._silence_seconds + held_seconds
         while True:
             troubles: list[ShardlineError] = []
             began = clock.now()
@@ -276,22 +296,28 @@ class LeaderClient:
             await asyncio.sleep(RETRY_SECONDS)
 
     async def send_heartbeats(self, pause_seconds: Callable[[], float], count_hosts: Callable[[], int]) -> None:
-        """Let each coordinator count this host, so that a leader can step down for a standby that more hosts reach."""
+        """Let each coordinator count this host, so that a leader can step down for a standby that more hosts reach.
 
-        async def beat(address: str) -> None:
+        A standby holds each heartbeat until the next is due, so this host hears at once when it takes over.
+        """
+
+        async def keep_beating(address: str) -> None:
             while True:
                 pause = pause_seconds()
-                heartbeat = Heartbeat(self._host_id, min(3 * pause, HEARTBEAT_VALID_SECONDS_MAX), count_hosts())
-                heard = None
+                valid, hosts, heard = min(3 * pause, HEARTBEAT_VALID_SECONDS_MAX), count_hosts(), None
+                held = min(pause, valid) if address in self._standing_by else 0
                 with contextlib.suppress(ShardlineError):
-                    heard = await self.client.call(address, heartbeat, Heard) if heartbeat.hosts else None
+                    beat = Heartbeat(self._host_id, valid, hosts, held)
+                    if hosts:
+                        heard = await self.client.call(address, beat, Heard, silence_seconds=CONTROL_SECONDS + held)
                 (self._answering.add if heard else self._answering.discard)(address)
-                if heard and heard.is_leader and self._relay:
-                    self._prefer(address, is_relayed=False)
-                await asyncio.sleep(pause)
+                if hosts:
+                    self._hear(address, heard)
+                if not heard or heard.serves:
+                    await asyncio.sleep(pause)
 
         if len(self._addresses) > 1:
-            await run_all(map(beat, list(self._addresses)), at_once=len(self._addresses))
+            await run_all(map(keep_beating, list(self._addresses)), at_once=len(self._addresses))
 
     async def require_token(self) -> None:
         """Raise unless `client` can call the launch's other hosts. Here it always can."""
@@ -302,6 +328,16 @@ class LeaderClient:
     def hang_up(self) -> None:
         for address in self._addresses:
             self.client.hang_up(address)
+
+    def _hear(self, address: str, heard: Heard | None) -> None:
+        has_taken_over = heard and heard.serves and address in self._standing_by
+        (self._standing_by.add if heard and not heard.serves else self._standing_by.discard)(address)
+        if has_taken_over or (heard and heard.is_leader and self._relay):
+            self._prefer(address, is_relayed=False)
+        if has_taken_over:
+            calls, self._open_calls = self._open_calls, {}
+            for call in calls:
+                call.reschedule(asyncio.get_running_loop().time())
 
     async def _call_through(self, standby: str, request: Message, reply_type: type[R], *, silence_seconds: float) -> R:
         relay = Relay(msgspec.msgpack.encode(request), min(silence_seconds, RELAY_SECONDS_MAX))

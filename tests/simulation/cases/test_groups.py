@@ -180,6 +180,23 @@ def test_a_restart_leaves_it_to_the_old_combiners_to_find_the_next_leader():
     play(script, replace(SHAPE, coordinators=2))
 
 
+@pytest.mark.parametrize("group_ranks", [4, 12])
+def test_a_restart_waits_no_longer_for_a_paused_leader_than_the_takeover_lasts(group_ranks):
+    """Its calls reach the standby just before that leads, and then go back to the silent leader."""
+
+    async def script(cluster, history):
+        job = await hold_a_snapshot(cluster, history)
+        await asyncio.sleep(5)
+        cluster.processes[old := cluster.leader()].pause()
+        job.kill()
+        new = start(cluster, history, [Action("restore")])
+        while cluster.leader() == old:
+            await asyncio.sleep(0.05)
+        assert await step_of(new, history, 1) == 2
+
+    play(script, replace(SHAPE, coordinators=2, group_ranks=group_ranks))
+
+
 def test_groups_ask_the_leader_for_the_pages_of_a_home_that_is_lost():
     def lose(sender, target, message):
         if isinstance(message, LendPages) and not lost:
