@@ -22,6 +22,7 @@ _OWN_WORK = {"snapshot": ["PutMirror"], "commit": ["PutFragment"], "restart": ["
 """By a word of the phase's name: the requests with whose end a host has done its part."""
 _PARITY = 1.25
 """Of ten or more nodes."""
+_FULL = 0.85
 _USES = ("computing", "sending", "disk", "waiting")
 _ROLES = {"hosts": "Hosts", "node": "Nodes", "leader": "Leader"}
 
@@ -144,6 +145,8 @@ def _moments(view: View) -> Cells:
     moments["**They are done**"] = view.done
     for label, times in moments.items():
         yield f"{label}: half, 90%, last", _numbers(np.quantile([*times.values()], [0.5, 0.9, 1])) if times else ""
+    if first_bytes := view.moments(view.kinds, "first"):
+        yield "The very first request for bytes", _number(min(first_bytes.values()))
     yield "The tail", _number(max(view.done.values()) - np.quantile(list(view.done.values()), 0.9))
 
 
@@ -206,8 +209,15 @@ def _shares(view: View) -> Cells:
             main = (what for what, _ in waits.most_common(3) if percent.get(what, 0) >= 2)
             yield "... they wait for (%)", ", ".join(f"{what} {percent[what]:.0f}" for what in main)
             yield "... their cores in use (%)", f"{percent.get('cpu', 0):.0f}"
+            crowded = [_crowded_seconds(phase) for _, phase in view.of(role)]
+            yield "... seconds with all cores full: median machine, worst", _numbers([np.median(crowded), max(crowded)])
             used = ([phase.cpu_seconds.get(who, 0) for _, phase in view.of(role)] for who in ("workers", "agents"))
             yield "... a machine's CPU seconds in all: workers, agents", _numbers(map(np.mean, used))
+
+
+def _crowded_seconds(phase: Phase) -> float:
+    """Over the whole phase. Hosts that share a machine then wait for each other, which real ones would not."""
+    return sum(seconds for tick, seconds in _ticks(phase, phase.seconds) if tick.cpu + tick.stolen >= _FULL)
 
 
 def _ticks(phase: Phase, until: float) -> Iterator[tuple[Tick, float]]:

@@ -6,6 +6,7 @@
 
 Each host is an agent and its ranks. Several machines all run the same command, with the same SHARDLINE_TOKEN.
 The first ones are the servers, and the racks are dealt out to the others.
+A machine's `kernel.pid_max`, which is often 32,768, must cover 4 threads for each rank and about 16 for each host.
 
 The job takes snapshots back to back. In one of them the leader is lost, and the job goes on. In a later one a rack and
 the new leader are lost together, and all workers die. The next launch, whose processes are ready, restores "held",
@@ -109,11 +110,6 @@ def restore(rank: Rank, step: int) -> Figures:
     return figures | {"restore_seconds": time.perf_counter() - began}
 
 
-def sizes(rank: Rank) -> Figures:
-    pieces = [piece for _, piece in rank._boxes]
-    return {"held_bytes": sum(p.nbytes for p in pieces), "share_bytes": sum(p.nbytes / p.replicas for p in pieces)}
-
-
 class Fleet(ExitStack):
     """This machine's hosts. Leaving the `with` block ends their workers and agents."""
 
@@ -215,7 +211,7 @@ class Fleet(ExitStack):
                 ranks = range(number * per_host, (number + 1) * per_host)
                 for group in [ranks] if self._job.threads else [[rank] for rank in ranks]:
                     pool.add(group, host.name)
-        pool.take(sizes)
+        pool.take(Rank.sizes)
         self._recorder.add_launch(pool)
         return pool
 

@@ -22,7 +22,7 @@ from shardline.errors import ShardlineError
 Step = Callable[..., Figures]
 
 # These steps are not timed and wait for no other rank, so threads would only fight over the GIL.
-ONE_RANK_AT_A_TIME = {Rank.train, Rank.forget, Rank.check, Rank.prepare_plain_copy}
+ONE_RANK_AT_A_TIME = {Rank.sizes, Rank.train, Rank.forget, Rank.check, Rank.prepare_plain_copy}
 GRACE_SECONDS = 10  # lets the library's own timeouts, which say more, come first
 
 

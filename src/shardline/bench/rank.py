@@ -54,6 +54,10 @@ class Rank:
             self._state[piece.name].data = array
         return device
 
+    def sizes(self) -> Figures:
+        pieces = [piece for _, piece in self._boxes]
+        return {"held_bytes": sum(p.nbytes for p in pieces), "share_bytes": sum(p.nbytes / p.replicas for p in pieces)}
+
     def join(self) -> Figures:
         launch, start = self._launch, perf_counter()
         self._checkpointer = Checkpointer(

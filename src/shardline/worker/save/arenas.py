@@ -16,7 +16,7 @@ from shardline.plan.footing import Footing
 from shardline.protocol.agent_api import Allowance, BlankFile, SignOfLife
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime.memory import RESERVE_BYTES, available_bytes
-from shardline.worker.copy_thread import CopyThread
+from shardline.worker.copy_thread import CopyThread, Latch
 from shardline.worker.devices import PageLocker
 from shardline.worker.save.dip import Dip
 from shardline.worker.save.on_disk import DiskArena
@@ -115,7 +115,7 @@ class ArenaSlot:
         self._is_touching = False
         self._awaits_lock = False
         self._copy_thread = copy_thread
-        self._has_own_copy_thread = False
+        self._last_touch = Latch()
         self.file_on_disk: SharedMemory | None = None
         """With this, the slot's next arena is made on the disk."""
         self.may_be_too_large = False
@@ -160,17 +160,16 @@ class ArenaSlot:
         arena = self._arena_of(size)
         if trains_on_host and not self._files.has_room_to_spare(size):
             return
-        with contextlib.suppress(RuntimeError):  # The process is at its limit of threads.
-            self._take_own_thread()
-            self._begin_touching(arena)
+        # The process may be at its limit of threads.
+        with contextlib.suppress(RuntimeError), contextlib.closing(CopyThread()) as thread:
+            self._begin_touching(arena, thread)
 
     def reserve(self, size: int, locker: PageLocker | None) -> None:
         """Prepare an empty slot on a thread of its own, since the copies into other slots would queue behind it."""
         if self._arena is None:
             # Without a thread, a descriptor or memory, the slot's first copy gets it ready, or says what is lacking.
-            with contextlib.suppress(StagingError, OSError, RuntimeError):
-                self._take_own_thread()
-                self._begin_touching(self._arena_of(size), locker=locker)
+            with contextlib.suppress(StagingError, OSError, RuntimeError), contextlib.closing(CopyThread()) as thread:
+                self._begin_touching(self._arena_of(size), thread, locker=locker)
 
     def arena_for_copy(self, size: int, deadline: float) -> Arena:
         if isinstance(arena := self._arena_of(size), DiskArena):
@@ -183,8 +182,6 @@ class ArenaSlot:
 
     def release(self) -> None:
         self._is_touching, self._arena = False, None
-        if self._has_own_copy_thread:
-            self._copy_thread.close()
 
     def free(self) -> None:
         """Give the arena's memory back, although the agent has it mapped."""
@@ -192,10 +189,6 @@ class ArenaSlot:
         if arena:
             with contextlib.suppress(OSError):  # The disk has failed.
                 arena.give_up()
-
-    def _take_own_thread(self) -> None:
-        if not self._has_own_copy_thread:
-            self._copy_thread, self._has_own_copy_thread = CopyThread(), True
 
     def _arena_of(self, size: int) -> Arena:
         self._stop_touching()
@@ -220,13 +213,15 @@ class ArenaSlot:
         self._touched_bytes = arena.capacity
 
     def _touch(self, arena: Arena, deadline: float) -> None:
-        shortage = self._begin_touching(arena, deadline)
-        self._copy_thread.finish()
+        shortage = self._begin_touching(arena, self._copy_thread, deadline)
+        self._last_touch.wait()
         self._is_touching = False
         if shortage:
             raise StagingError(shortage[0])
 
-    def _begin_touching(self, arena: Arena, deadline: float = math.inf, locker: PageLocker | None = None) -> list[str]:
+    def _begin_touching(
+        self, arena: Arena, thread: CopyThread, deadline: float = math.inf, locker: PageLocker | None = None
+    ) -> list[str]:
         """Touch the arena's pages in the background, since a first write to a page costs many times the copy.
 
         The host's other ranks do the same, so check the free memory before each step. That needs no lock, which a dead
@@ -254,14 +249,16 @@ class ArenaSlot:
                 lock_pages_once(arena, locker)
             self._awaits_lock = False
 
+        self._last_touch = is_over = Latch()
         self._is_touching, self._awaits_lock = True, locker is not None
-        self._copy_thread.run(touch)
+        thread.run(touch)
+        thread.run(is_over.set)
         return shortage
 
     def _stop_touching(self) -> None:
         if self._is_touching:
             self._is_touching = False
-            self._copy_thread.finish()
+            self._last_touch.wait()
 
 
 def _is_too_large(arena: Arena, size: int) -> bool:
