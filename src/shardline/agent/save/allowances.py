@@ -54,6 +54,7 @@ class Allowances:
         """The share, and the bytes that other launches had."""
         self._private_bytes = 0
         """What the agent had when the footing was settled."""
+        self._free_in_this_pass: float | None = None
         self._last_on_disk = -math.inf
         self._background = TaskScope()
         self._making_room: asyncio.Task[str] | None = None
@@ -78,10 +79,17 @@ class Allowances:
     def note_joined(self, member: LaunchMember) -> None:
         """Until the share is known, the ranks get equal parts of what is free."""
         if (rank := self._ranks.get(member.nonce)) and not rank.told:
-            free, ranks = self._room.budget_left(), max(len(self._writers()), 1)
+            ranks = max(len(self._writers()), 1)
+            self._tell(rank, Allowance(self.footing, self._measure_for_joining() / ranks, ranks=ranks))
+
+    def _measure_for_joining(self) -> float:
+        """A host's ranks are admitted in one pass of the loop, and each would wait for the looks of all before it."""
+        if self._free_in_this_pass is None:
+            self._free_in_this_pass = self._room.budget_left()
+            asyncio.get_running_loop().call_soon(setattr, self, "_free_in_this_pass", None)
             with contextlib.suppress(OSError):  # The worker looks for itself too.
-                free, self._private_bytes = self._measure(), private_bytes()
-            self._tell(rank, Allowance(self.footing, free / ranks, ranks=ranks))
+                self._free_in_this_pass, self._private_bytes = self._measure(), private_bytes()
+        return self._free_in_this_pass
 
     def note_shortage(self) -> None:
         """A worker has found less memory than it was allowed. Its limit need not be this agent's."""
