@@ -60,7 +60,7 @@ class PeerServer:
     ):
         self.address = address
         self._leader, self._client = leader, leader.client
-        self.last_restore: tuple[RestoreId, LeaderClient] | None = None
+        self._last_restore: tuple[RestoreId, LeaderClient] | None = None
         """With its launch's way to the leader. Otherwise every owner of a large restore would connect to that."""
         self.column = Column(self._client, traffic)
         self._reader = reader
@@ -164,6 +164,14 @@ class PeerServer:
             if clock.now() - at > KEEP_SECONDS and not self._reader.is_restoring(save):
                 del self._located[save]
 
+    def begin_restore(self, restore: RestoreId, leader: LeaderClient, save: SaveId) -> None:
+        """Forget where an earlier restore found the save. A peer may ask before this host has located it anew.
+
+        Its fragments may have moved since, and a load would then wait for silent nodes while others have them.
+        """
+        self._last_restore = restore, leader
+        self._located.pop(save, None)
+
     def note_located(self, save: SaveId, located: Placements) -> None:
         _, known = self._located.get(save, (0, {}))
         for placement, first in zip(located.placements, located.first_sections, strict=True):
@@ -171,7 +179,7 @@ class PeerServer:
         self._located[save] = clock.now(), known
 
     def _leader_for(self, restore: RestoreId | None) -> LeaderClient:
-        return self.last_restore[1] if self.last_restore and self.last_restore[0] == restore else self._leader
+        return self._last_restore[1] if self._last_restore and self._last_restore[0] == restore else self._leader
 
     def _is_warm(self, request: GetBlocks) -> bool:
         """Whether to serve this straight from the warm cache, which is done only for blocks that few hosts want."""

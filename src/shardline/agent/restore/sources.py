@@ -140,7 +140,7 @@ class BlockFetcher:
         is_shared: bool = True,
         combiner: str = "",
     ) -> list[Fetch]:
-        self._context.peer_server.last_restore = restore, self._context.leader
+        self._context.peer_server.begin_restore(restore, self._context.leader, self._save)
         hold = _hold_seconds(restore)
         own, *common = map(pack_table, self._parts)
         demand = restore_api.Demand(restore, ranks, self.nonce, self._context.peer_address, own, hold, common)
