@@ -13,7 +13,11 @@ from simulation.cluster import Cluster
 from simulation.copies import COPY
 from simulation.majorities import Majorities, durable_note, note_in
 
-LOST, CLONE, FORGOTTEN = "lost catalog", "node of a clone at a leader's start", "term that no voter has any more"
+LOST, CLONE, FORGOTTEN = (
+    "lost catalog",
+    "node of a clone at a leader's start",
+    "term or change that no voter has any more",
+)
 
 
 class Doubts:
@@ -31,7 +35,7 @@ class Doubts:
     def judge(self, sender: str) -> None:
         """Call this when a process says that the catalog is lost."""
         cluster = self._cluster
-        if self._is_term_forgotten():
+        if self._is_forgotten():
             self.causes[FORGOTTEN] = None
         if any(cluster.excuses(cause, True) for cause in self.causes):
             self._has_stopped_the_store |= sender == cluster.leader()
@@ -46,7 +50,7 @@ class Doubts:
         lasts: dict[str, Callable[[], bool]] = {
             LOST: self._may_a_node_know_more,
             CLONE: lambda: self._cluster.is_alive(COPY),
-            FORGOTTEN: self._is_term_forgotten,
+            FORGOTTEN: self._is_forgotten,
         }
         for cause in [cause for cause in self.causes if not lasts[cause]()]:
             del self.causes[cause]
@@ -69,6 +73,18 @@ class Doubts:
             each.term != catalog[STORE_KEY].term or each.key not in catalog or catalog[each.key].version < each.version
             for each in lost
         )
+
+    def _is_forgotten(self) -> bool:
+        return self._is_term_forgotten() or any(map(self._has_every_voter_gone_back, self._majorities.stored.values()))
+
+    def _has_every_voter_gone_back(self, stored: RecordCopy) -> bool:
+        """That takes at least two old disks, and looks like a backup. An empty or a rotten disk does not count."""
+        voters = self._voters()
+        files = [durable_note(self._cluster.drives[name].root, stored.key) for name in voters]
+        lack_it = all(
+            not file or (not file.is_rotten and note_in(file.data).version < stored.version) for file in files
+        )
+        return stored.key != STORE_KEY and lack_it and len(self._notes(voters, STORE_KEY)) == len(voters) > 1
 
     def _is_term_forgotten(self) -> bool:
         """The catalog then looks like a clone's."""

@@ -289,10 +289,8 @@ class Job:
         finally:
             self._hear_outcomes(rank)
         if (call.status, call.heard) == ("skipped", call.began):
-            unsealed, unreleased = lacks_a_seal(self._history, rank.calls, call.began), len(worker.unreleased)
-            check_skip(
-                self._cluster, rank.calls, in_flight, self._program.mirror, unreleased, unsealed, rank.process.machine
-            )
+            unsealed = lacks_a_seal(self._history, rank.calls, call.began)
+            check_skip(self._cluster, self.launch, rank.calls, in_flight, worker.unreleased, unsealed)
         if is_one_in_flight and (call.status, call.heard) != ("skipped", call.began):
             self._cluster.violate("safety", "never queued", f"{version} was not skipped, though a save was in flight")
         return await worker.wait(None if action.waits else 0)

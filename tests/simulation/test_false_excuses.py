@@ -6,16 +6,21 @@ import math
 
 import pytest
 
+from shardline.agent.save.state import HostSaveState
 from shardline.coordinator.launch import snapshots
 from shardline.coordinator.launch.saves import Saves
+from shardline.protocol.agent_api import Decided, Yielded
 from shardline.protocol.coordinator_api import HostStatus
 from shardline.protocol.node_api import PutFragment
 from shardline.protocol.restore_api import GetManifestHeader
 from simulation.cases.test_outages import restart, step_of
 from simulation.cases.test_sick_hosts import SHAPE, crash_with_one_copy_of_step_3_on_host1
+from simulation.cases.test_snapshots import outcomes, start
 from simulation.cluster import Shape
+from simulation.doubts import FORGOTTEN
 from simulation.drills import Drill
 from simulation.faults import slow_down
+from simulation.footings import TWO_OF_EACH, spend_budgets
 from simulation.programs import Action
 from simulation.scenario import play
 from simulation.stories import MODEL, tell
@@ -88,3 +93,48 @@ def test_an_unmirrored_job_may_skip_only_while_a_silent_host_has_yet_to_seal(hos
         monkeypatch.setattr(snapshots, "needless", lambda *_: [])
     with pytest.raises(AssertionError, match="needless skip") if is_needless else contextlib.nullcontext():
         tell(script, Shape(domains=3, hosts=2, coordinators=1))
+
+
+@pytest.mark.parametrize(("old", "empty"), [(3, 0), (2, 0), (2, 1), (1, 2)])
+def test_only_old_disks_on_all_voters_excuse_a_leader_that_doubts_an_intact_catalog(old, empty):
+    async def script(story):
+        await story.begin()
+        images = {name: story.image(name) for name in story.cluster.nodes}
+        await story.commit()
+        await asyncio.sleep(5)
+        story.kill(*story.servers)
+        for number, name in enumerate(list(images)[: old + empty]):
+            story.replace_disk(name, images[name] if number < old else None)
+        if old == 3:
+            story.start(*story.servers)
+            assert await story.steps() is None and story.cluster.excused[FORGOTTEN]
+        else:
+            story.auditor.doubts.judge("coordinator0")
+            assert story.cluster.violations.pop().name == "storm: false catalog loss"
+
+    tell(script, Shape(domains=3))
+
+
+@pytest.mark.parametrize("before", ["a spent budget", "a new agent"])
+def test_trouble_that_is_over_excuses_no_skip_on_a_host_with_two_arenas(before, monkeypatch):
+    """From the third snapshot on, the workers never hear that they may have an arena back."""
+
+    def keep_the_arenas(part, message):
+        if not isinstance(message, Decided | Yielded):
+            tell_workers(part, message)
+
+    async def script(cluster, history):
+        job = start(cluster, history, [Action("snapshot", 5)] * 6, commit_every=1200)
+        await outcomes(job, 1)
+        if before == "a new agent":
+            cluster.kill("agent@host0"), cluster.kill("agent@host1")
+        else:
+            spend_budgets(cluster, cluster.hosts), spend_budgets(cluster, [])
+        await outcomes(job, 2)
+        assert not cluster.violations
+        monkeypatch.setattr(HostSaveState, "tell_workers", keep_the_arenas)
+        await asyncio.sleep(25)
+        assert cluster.violations.pop().name == "storm: needless skip"
+
+    tell_workers = HostSaveState.tell_workers
+    play(script, Shape(domains=3, hosts=2, footings=(TWO_OF_EACH,) * 2))

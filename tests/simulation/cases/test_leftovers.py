@@ -5,7 +5,7 @@ import asyncio
 from simulation.cases.test_census import start as start_among
 from simulation.cases.test_local_disks import SAVE, SNAPSHOT, shape
 from simulation.cases.test_outages import change_leader
-from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, start
+from simulation.cases.test_snapshots import FOR_GOOD, outcomes, start
 from simulation.cluster import Shape
 from simulation.faults import next_message
 from simulation.local_disks import complete_steps, kill_all
