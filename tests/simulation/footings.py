@@ -38,6 +38,7 @@ def as_the_shape_says(cluster: Cluster) -> contextlib.AbstractContextManager[obj
 
 def spend_budgets(cluster: Cluster, hosts: list[str]) -> None:
     """These hosts may write no more, and all others as much as they like."""
+    cluster.spent_until |= dict.fromkeys(cluster.spent_hosts, cluster.loop.now) | dict.fromkeys(hosts, math.inf)
     cluster.spent_hosts = set(hosts)
     cluster.has_spent |= bool(hosts)
     for host, agent in cluster.living_agents().items():

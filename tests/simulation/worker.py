@@ -253,6 +253,8 @@ class Worker:
     def _send(self, message: Message, memory: SharedMemory | None) -> bool:
         if self._link:
             _put(self._link.to_agent, message, memory)
+            if isinstance(message, api.Staged) and memory and (flight := self.protocol.flights.find(message.attempt)):
+                self.unreleased[message.attempt] = flight.slot  # a new agent also gets what the last one had yielded
         return self._link is not None
 
     async def _listen(self) -> None:

@@ -105,3 +105,20 @@ def test_a_restore_of_held_waits_for_the_mirror_of_its_own_launch_s_first_snapsh
         assert [each.version.launch for each in history.restores[-2:]] == [new.launch] * 2
 
     play(script, Shape(domains=3, hosts=4))
+
+
+def test_no_first_snapshot_is_owed_that_becomes_whole_after_the_job_has_gone_back():
+    async def script(cluster, history):
+        old = start(cluster, history, ["host0", "host1"], [Action("save"), *[Action("snapshot")] * 2, FOR_GOOD])
+        await outcomes(old, 3)
+        actions = [Action("restore"), Action("snapshot", 1, waits=False), Action("restore"), FOR_GOOD]
+        new = start(cluster, history, ["host2", "host3"], actions, mirror=False)
+        await asyncio.sleep(0.5)
+        cluster.processes["agent@host3"].pause()
+        await asyncio.sleep(1.5)
+        cluster.processes["agent@host3"].resume()
+        await asyncio.sleep(20)
+        assert {each.version.step for each in history.restores if each.launch is new.launch} == {1}
+        assert [each.launch for each in history.commits] == [old.launch]
+
+    play(script, Shape(domains=3, hosts=4))

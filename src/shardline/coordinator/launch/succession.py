@@ -26,7 +26,11 @@ def owed_snapshots(heir: Saves, launches: Launches, now: float) -> list[LeaderSa
         return []
     if not (record.owes_commit or any(_may_hold_one(each, now) for each in older)):
         return []
-    return [each for each in heir.ledger.uncommitted_snapshots() if not is_lost(each, now)]
+    # One that became whole only after a rollback had its answer is of a state that the job has left.
+    current = (
+        each for each in heir.ledger.uncommitted_snapshots() if each.attempt.restores >= heir.schedule.rolled_back
+    )
+    return [each for each in current if not is_lost(each, now)]
 
 
 def request_if_owed(heir: Saves, launches: Launches, now: float) -> None:
