@@ -2,7 +2,7 @@
 
 Each page records one design decision: the problem, the options that were tried with their numbers, and what failed. A page describes its own day, and a later one may have replaced its design. [The manual](../README.md#where-to-read-on) describes today's product.
 
-[bugs/](bugs/) has a page for each bug, [checks/](checks/) has the checks of the promises, and [replaced-tests/](replaced-tests/) says why tests changed with the rules.
+[bugs/](bugs/) has a page for each bug (the latest seeds are [here](bugs/seeds-before-the-long-run.md)), [checks/](checks/) has the checks of the promises, and [replaced-tests/](replaced-tests/) says why tests changed with the rules.
 
 ## The store and its catalog
 

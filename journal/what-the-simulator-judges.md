@@ -80,8 +80,8 @@ A count that grows after a change of the store deserves a look, since an excuse 
 |---|---|---|
 | lost catalog | The request for `recover` | The catalog lacks no write of its last term or a later one, and a leader has written a new record. |
 | node of a clone at a leader's start | The same | That node has stopped, and a leader has written a new record. |
-| term that no voter has any more | The same | A voter has the catalog's term, and a leader has written a new record. |
-| skip while a host's few arenas are busy | A skip on a host with one arena or two | A call has no outcome, a part is being written or uploaded, the agent is new, or a held snapshot cannot move. |
+| term or change that no voter has any more | The same | A voter has the catalog's term and each run's last stored change, and a leader has written a new record. |
+| skip while a host's few arenas are busy | A skip on a host with one arena or two | It needs a call with no sure outcome, a part of that launch that is being written or uploaded, a new agent that has yet to seal the parts, or two held snapshots and a spent budget of writes. |
 | staged snapshot that a later call has overwritten | A restart that misses a staged snapshot | A later call has begun its copy on a host with two arenas, or with one and a disk that has refused writes. |
 | late word of a lost catalog | The same, passed on by a process that does not lead | 30 s after one of those three has ended. |
 | step restored from before a catalog loss | A first save whose restored step may be too old | It covers only steps that were no longer the latest when the catalog was lost or recovered. |
@@ -98,7 +98,7 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | catalog lost under a snapshot | A commit out of order, but never a restart from an older step | It covers only what began before the loss. |
 | snapshot kept for an operator | A dead job's snapshot that stays in memory, since its commit would replace a kept step | The agent's ten minutes are over. |
 | first commit of a job that has taken over | The commit of a snapshot from before a restore | It covers [one commit that the job owes](replaced-tests/a-takeovers-first-commit.md), and only if those restores have named a step, or returned that snapshot or a later one. |
-| skip while a local disk and an upload have an arena each | A skip with no snapshot in flight | The rank's host has stopped writing a replaced snapshot. |
+| skip while a local disk and an upload have an arena each | A skip with no snapshot in flight | The rank's host has stopped writing a replaced snapshot. If its agent died in that write, a new one has sealed the parts. |
 | skip after a mirror that failed | A skip with no snapshot in flight | A later snapshot is held. |
 | a silent host has not sealed the last snapshot | A skipped snapshot or save | The rank's last snapshot must have waited 5 s for "staged", and another rank must not have heard that yet. It ends 1 s after that rank does. |
 | snapshot kept while a lost host may return | Memory that is not given back | The missing part is back. If the snapshot was never whole, also once 35 s have passed beyond ten minutes, or beyond the job's `save_deadline` if that is longer. |

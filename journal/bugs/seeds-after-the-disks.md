@@ -6,6 +6,6 @@
 |---|---|---|
 | 22 | A rescue turned to the newer snapshot on the disks, and then back to the held one because a host was slow, for ever. | It turns only to one that it would keep. |
 | 1311049 | A part was dropped while its spill waited for a slow disk, and the spill then failed an assertion. | A dropped part cannot be spilled. |
-| 1311534 | With one host cut off from a server and on a slow link, a restore of an older step took over 45 s. | Not traced. |
-| 1311103 | After old disks, a coordinator took an intact catalog for lost. | Not traced. |
-| 1311095 | A snapshot was skipped although its rank had heard every outcome. | Not traced. |
+| 1311534 | With one host cut off from a server and on a slow link, a restore of an older step took over 45 s. | [Traced later](seeds-before-the-long-run.md). |
+| 1311103 | After old disks, a coordinator took an intact catalog for lost. | [Traced later](seeds-before-the-long-run.md). |
+| 1311095 | A snapshot was skipped although its rank had heard every outcome. | [Traced later](seeds-before-the-long-run.md). |

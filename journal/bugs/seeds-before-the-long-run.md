@@ -1,0 +1,47 @@
+# Fresh seeds before the long run
+
+This page traces the three seeds that [were left open](seeds-after-the-disks.md), and those that failed in the runs below. None lost a step or gave a wrong byte. 691006 passes on 7ec750e9, where it may tell another story than the one that failed.
+
+## Faults of the system
+
+| Seed | What happened | The fix | Its case |
+|---|---|---|---|
+| 1311534 | A peer asked an owner for blocks before the owner had located them. The owner went by what a restore had been told 29 s earlier. The fragments had been rebuilt elsewhere since, and it waited 30 s for a server that it could not reach. | A restore begins by forgetting where earlier ones found the save. | `test_leftovers.py` |
+| 1400200 | One host's disk had all parts of a dead job, and they were committed. The leader kept every snapshot for as long as the other host was unheard, which was for ever. | That wait keeps nothing that a commit has passed. | The same |
+| 1400361 | Each dead reader with a pin wrote its silence to the record every 30 s. Three of them looked like a fight, and hundreds would be a steady load. | One write notes all silent readers of the run. Six of them cost at most 5 writes in two minutes, for 24. | The same |
+| 1420129 | A job restored while its first snapshot still lacked a host, and got the last commit. That snapshot then became whole, and was committed as the takeover's first, though the job had gone back from it. | A snapshot from before a rollback is not owed. | `test_first_commits.py` |
+
+For 1420129 the rollback could have waited for the snapshot. But then it would wait for any host that is slow to stage, until the deadline. The mark is in the leader's memory, so a change of leader in that very moment can still give the old result.
+
+## Checks that were wrong
+
+**1311103: three old disks.** The storm had put back the disks of all voters at once, within one term, so none had a change of the run that a majority had stored. The store took that for a backup and asked for `recover`, as [it should](../../docs/limits.md#backups). The check knew this cause only if the disks lacked the whole term. It now also knows it for a run's record. This widens an excuse.
+*Can a history that breaks a promise pass now and fail before?* No. Every voter must have the store's record and lack that change, with no rot, so at least two disks are old, and the promises cover one. `test_false_excuses.py` shows that two old disks of three, or old and empty ones, excuse nothing. The storm is unchanged.
+
+**1311095: a write that an agent's death broke off.** With a hung disk, a write had one arena, and the rank skipped under the excuse for that. The agent was killed, and the check, which asked the living agent, saw no write. The excuse now lasts from such a death until the next agent has sealed the rank's parts, and a minute at most. This widens an excuse too.
+*Can a history that breaks a promise pass now?* Only a needless skip in that span, by a rank that has not got that very arena back.
+
+**1420663: an arena that went to a new agent.** A rank takes back the leave to overwrite a snapshot when it hands that to a new agent. The simulator still counted the arena as free. It now counts it as handed over, by the message that does so.
+*Can a history that breaks a promise pass now?* A save that is skipped between that message and the new agent's answer now gets the excuse "a replaced snapshot is still kept", which it would have got with no disk. In turn, a rank that overwrote such an arena passed before and fails now.
+
+## The excuse for skips with few arenas is narrower
+
+[A second reader](../checks/little-memory-second-read.md) found it too broad.
+
+| It passed any skip | Now |
+|---|---|
+| with two arenas, once any host's budget of writes had ever been spent | Both arenas must have held snapshots, and this host's budget must have been spent since the later one began. |
+| for a minute after an agent's death | That ends once the new agent has sealed the rank's parts. |
+| while a part of any launch on the host was moving | The part must be of the rank's own launch. |
+
+Of the skips in 40 seeds that had used the excuse, one needed the second clause and none the first. So I first deleted the first clause, which was a wrong guess: in seed 1420786 the leader kept a replaced snapshot, and the disk could not take it. Two planted cases in `test_false_excuses.py` keep the arenas after such trouble is over, and are caught. The excuse still reads the agent's own state.
+
+## The runs
+
+Each fifth seed also ran with no servers. "With snapshots" means every third seed, which are those that take snapshots. All runs were stopped before their end, to go on with newer code.
+
+| Source | First seed | Seeds run | Failed |
+|---|---|--:|---|
+| 7ec750e9 | 1400000 | 813 | 1400200, 1400361 |
+| With the first three fixes | 1410000 | 557 | None |
+| The same, with snapshots | 1420000 | 428 | 1420129, 1420663, and 1420786 on the check that was too narrow |
