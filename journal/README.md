@@ -76,6 +76,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Hosts tell a new leader their past](hosts-tell-their-past.md)
 - [Staying within a host's memory](staging-memory.md)
 - [The agent's buffers and the memory that is free](buffers-and-free-memory.md)
+- [The agent's buffers beside a restart](buffers-beside-a-restart.md)
 - [A host's footing](a-footing.md)
 - [Waiting for transfers to page-locked tensors](page-locked-tensors.md)
 - [One kept clone, and a hash on the device](a-kept-clone.md)
@@ -92,6 +93,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Outliving the scheduler's notice](outliving-the-notice.md)
 - [A running job's parts on the hosts' disks](parts-on-the-disk.md)
 - [What a restart finds on the hosts' own disks](the-local-disk.md)
+- [What agents of other names leave on a disk](strays.md)
 - [Saves at exit, and other versions](saves-at-exit.md)
 - [Running in the environments that labs pin](pinned-environments.md)
 - [Staging tensors that wrap others](wrapper-tensors.md)

@@ -25,6 +25,8 @@ assert SECTION_BYTES % BLOCK_BYTES == 0
 RESERVED_BYTES = 4 * MIB
 """What a node keeps free of fragments, so that a full disk can still take the record copies that free it."""
 
+DIP_MARGIN = 1.25
+"""Arenas leave so many times a trainer's dip free, since a step takes its memory faster than they can give way."""
 ARENAS = 3
 """Each rank has one for the newest held snapshot, one for a snapshot that is being uploaded, and one for the next."""
 

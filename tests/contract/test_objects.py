@@ -8,6 +8,7 @@ import pytest
 from simulation.objects import FakeBucket
 
 from shardline.errors import InvalidInputError, NotFoundError
+from shardline.objects import spares
 from shardline.objects.interface import Listing
 from shardline.objects.opening import find_store, make_store, open_objects
 
@@ -70,6 +71,22 @@ def test_pieces_are_joined_in_order(check):
     async def test(objects):
         await put(objects, "run/a", data)
         assert await objects.get("run/a") == data
+
+    check(test)
+
+
+def test_with_memory_for_one_piece_puts_take_turns_even_after_one_has_failed(check, monkeypatch):
+    monkeypatch.setattr(spares, "spare_bytes", lambda: 0)
+    data = random.Random(3).randbytes((12 << 20) + 7)
+
+    async def fail(number, buffer):
+        raise KeyError
+
+    async def test(objects):
+        puts = [put(objects, f"run/{size}", data[:size]) for size in (2 << 20, 10 << 20, len(data))]
+        failure, *ends = await asyncio.gather(objects.put("run/a", [5 << 20] * 2, fail), *puts, return_exceptions=True)
+        assert isinstance(failure, KeyError) and ends == [None] * 3
+        assert await objects.get(f"run/{len(data)}") == data
 
     check(test)
 

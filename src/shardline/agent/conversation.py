@@ -56,6 +56,7 @@ class Conversation:
                     arena, trouble = None, error
                 self._allowances.note_taken(worker.member, message.taken)
                 self._allowances.note_dip(worker.member, message.dip)
+                self._allowances.note_staged(worker.member)
                 launch.stage(worker, Staging(worker.channel, message, arena), trouble)
                 self._blanks.top_up()
             case api.Short():

@@ -18,8 +18,8 @@ from shardline.agent.key_loans import KeyLoans
 from shardline.agent.save import freeing
 from shardline.agent.save.folder import HostFolder
 from shardline.agent.save.keeping import former_ports
-from shardline.agent.save.local_disk import keep_sweeping
 from shardline.agent.save.room import Folders
+from shardline.agent.save.strays import Strays
 from shardline.agent.save.wear import WRITES_A_DAY
 from shardline.agent.server import Agent, claim_host
 from shardline.copying.archive import Archive
@@ -32,11 +32,12 @@ from shardline.objects.interface import Objects
 from shardline.objects.opening import open_objects
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.rpc.config import check_store
-from shardline.rpc.host_address import folder_name
+from shardline.rpc.host_address import folder_name, folder_test
 from shardline.rpc.host_token import host_token, take_access_variables
 from shardline.rpc.metrics import Metric
 from shardline.rpc.racks import named_rack
 from shardline.rpc.server import listen
+from shardline.runtime.memory import keep_buffers_within
 from shardline.runtime.sizes import bytes_of
 from shardline.runtime.supervisor import END_IS_NEAR, name_for_the_roll
 
@@ -100,6 +101,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     folders = folders._replace(spill=local if local and not spill_dir else folders.spill, local=local)
     if stay and memory_dir is None:
         folders = folders._replace(memory=HostFolder(_SHARED_MEMORY / place, is_optional=True))
+    strays = Strays([each for each in (folders.local, folders.spill) if each], folder_test(store, token))
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
     former = former_ports(folders.of_this_host)  # the leader asks there before it gives a held snapshot up
     if peer_ports != "off":
@@ -115,6 +117,8 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     role.rack, role.key_loans, role.process = rack, key_loans, name_for_the_roll()
     role.wear.writes_a_day = settings.disk_writes
     role.limit_memory(budget, is_bucket)
+    role.tell_of_commits(strays.note_commit)
+    keep_buffers_within(role.left_for_buffers)
 
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)
@@ -122,7 +126,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
         signal.pthread_sigmask(signal.SIG_SETMASK, ())  # the worker that has started it may block signals
         if peer_ports != "off" and not peer_listener:
             role.listen_later(lambda: listen_for_peers(store, peer_ports, former))
-        sweeping = asyncio.create_task(keep_sweeping([each for each in (folders.local, folders.spill) if each]))
+        sweeping = asyncio.create_task(strays.keep_sweeping())
         await role.run(listener, settings.idle_seconds, stay)
         sweeping.cancel()
 

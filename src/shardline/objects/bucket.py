@@ -12,7 +12,7 @@ import threading
 import weakref
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from datetime import timedelta
-from functools import cache
+from functools import cache, partial
 from http.client import HTTPException
 from itertools import starmap
 from queue import SimpleQueue
@@ -31,8 +31,8 @@ from shardline.objects import multipart, profiles
 from shardline.objects.interface import PIECE_BYTES_MAX, Fill, Listing
 from shardline.objects.mounts import Mount
 from shardline.objects.pace import BOUNDS_SECONDS, Pace
+from shardline.objects.spares import Spares
 from shardline.runtime import clock
-from shardline.runtime.memory import lanes
 from shardline.runtime.tasks import run_all
 from shardline.runtime.threads import ThreadPool
 
@@ -81,8 +81,8 @@ class Bucket:
         bucket, _, prefix = rest.partition("/")
         self._prefix = prefix and prefix + "/"
         self._has_answered, self._throttled_until, self._pace = False, -math.inf, Pace()
-        self._spares: Callable[[], _Spares | None] = lambda: None
-        """They last while some object is being put."""
+        self._spares: Callable[[], Spares | None] = lambda: None
+        """They last while some object is being put, or obstore has one of them."""
         url = f"{scheme}://{bucket}"
         # Our own checksums cover the bytes, and SHA-256 would take more time than all else.
         config: Any = {"unsigned_payload": True} if scheme == "s3" and "AWS_UNSIGNED_PAYLOAD" not in os.environ else {}
@@ -136,23 +136,23 @@ class Bucket:
                 raise UnavailableError("The upload was broken off.")
             return piece
 
-        at_once = lanes(_PARTS_AT_ONCE, sizes[0])
-        options: Any = {"use_multipart": len(sizes) > 1, "chunk_size": sizes[0], "max_concurrency": at_once}
+        options: Any = {"use_multipart": len(sizes) > 1, "chunk_size": sizes[0], "max_concurrency": _PARTS_AT_ONCE}
         bound, began = self._pace.bound(sizes[0]), clock.now()
-        sending = _call(obstore.put, self._uploads(bound), self._prefix + name, map(next_piece, sizes), **options)
+        call = _threads.submit(
+            obstore.put, self._uploads(bound), self._prefix + name, map(next_piece, sizes), **options
+        )
+        sending = asyncio.wrap_future(call)
         sending.add_done_callback(lambda _: turns.release())
-        self._spares = weakref.ref(spares := self._spares() or _Spares())
+        self._spares = weakref.ref(spares := self._spares() or Spares())
         try:
             for number, size in enumerate(sizes):
                 await turns.acquire()
                 if sending.done():
                     break
-                await fill(number, piece := spares.take(size))
-                pieces.put(piece)
-                del piece
+                pieces.put(await spares.filled(size, partial(fill, number), call.done))
             with self._asking("write to"):
                 await sending
-            self._pace.note(sizes[0], (clock.now() - began) / math.ceil(len(sizes) / at_once))
+            self._pace.note(sizes[0], (clock.now() - began) / math.ceil(len(sizes) / _PARTS_AT_ONCE))
         except UnavailableError as error:
             if _TIMED_OUT.search(str(error.__cause__)):
                 self._pace.note_too_short(sizes[0], bound)
@@ -271,19 +271,6 @@ class Bucket:
         if verb == "read" and _THROTTLED.search(words):  # GCS throttles any name that is written twice in a second.
             self._throttled_until = clock.now() + _THROTTLED_SECONDS
         return UnavailableError(text)
-
-
-class _Spares:
-    """obstore sends from our buffers, and does not say when it has. So one is reused when nothing refers to it."""
-
-    def __init__(self) -> None:
-        self._lent: list[tuple[memoryview, Callable[[], object]]] = []
-
-    def take(self, size: int) -> memoryview:
-        free = next((number for number, (_, loan) in enumerate(self._lent) if loan() is None), None)
-        buffer = np.empty(PIECE_BYTES_MAX, np.uint8).data if free is None else self._lent.pop(free)[0]
-        self._lent.append((buffer, weakref.ref(loan := np.frombuffer(buffer, np.uint8, size))))
-        return loan.data
 
 
 def _call(function: Callable[P, T], *arguments: P.args, **options: P.kwargs) -> asyncio.Future[T]:

@@ -3,8 +3,9 @@
 import contextlib
 import hashlib
 import os
+from collections.abc import Callable
 from pathlib import Path
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 from shardline.objects.address import has_servers
 from shardline.protocol import PROTOCOL_VERSION
@@ -36,8 +37,17 @@ def service_address(store: str, host: str, token: str) -> str:
 
 def folder_name(store: str, host: str, token: str) -> str:
     """Where a host's agents keep their files. It outlasts an upgrade, so the next agent can remove what is left."""
-    identity = agent_identity(store, host, token)
-    lasting = repr([*(identity[part] for part in ("user", _STORE, "host name")), lasting_identity(store, token)])
+    return _folder_name(agent_identity(store, host, token), host, lasting_identity(store, token))
+
+
+def folder_test(store: str, token: str) -> Callable[[str], bool]:
+    """Return a test of whether a folder's name is one for this user and this store, on a host of any name."""
+    identity, of_the_store = agent_identity(store, "", token), lasting_identity(store, token)
+    return lambda name: name == _folder_name(identity, unquote(name.partition("-")[2].rpartition("-")[0]), of_the_store)
+
+
+def _folder_name(identity: dict[str, object], host: str, of_the_store: object) -> str:
+    lasting = repr([identity["user"], identity[_STORE], host, of_the_store])
     return f"shardline-{quote(host, safe='')[:100]}-{hashlib.sha256(lasting.encode()).hexdigest()[:16]}"
 
 

@@ -12,6 +12,7 @@ from typing import cast
 from shardline import linux
 from shardline.limits import BULK_BYTES
 from shardline.runtime import clock
+from shardline.runtime.memory import lanes
 
 _HUGE_PAGE_BYTES = 2 << 20
 IDLE_SECONDS = 15.0
@@ -19,7 +20,11 @@ IDLE_SECONDS = 15.0
 
 
 class Buffers:
-    def __init__(self, count: int, size: int, idle_seconds: float = IDLE_SECONDS) -> None:
+    def __init__(
+        self, count: int, size: int, idle_seconds: float = IDLE_SECONDS, is_beside_workers: bool = False
+    ) -> None:
+        """A pool that `is_beside_workers` has only as many buffers as the memory allows when it begins to fill."""
+        self._count, self._is_beside_workers, self._borrowers = count, is_beside_workers, 0
         self._idle_seconds = idle_seconds
         self._size = size
         self._slots = asyncio.Semaphore(count)
@@ -38,7 +43,7 @@ class Buffers:
         `disk_bytes` is about how much a disk will move. If that is much, the buffer has huge pages from its first byte,
         since each small page takes a place of its own in the disk's queue (journal/disks-at-their-speed.md).
         """
-        async with self._slots:
+        async with self._turn():
             buffer = self._free.pop()[0] if self._free else _allocate(self._size)
             try:
                 yield (_huge_part(buffer) if disk_bytes >= BULK_BYTES else buffer)[: self._size]
@@ -51,6 +56,18 @@ class Buffers:
         while self._free and clock.now() - self._free[0][1] >= seconds:
             # Dropping it is not enough: the traceback of a request that failed may still refer to it.
             cast(mmap.mmap, self._free.pop(0)[0].obj).madvise(mmap.MADV_DONTNEED)
+
+    @contextlib.asynccontextmanager
+    async def _turn(self) -> AsyncIterator[None]:
+        if self._is_beside_workers and not (self._borrowers or self._free):
+            with contextlib.suppress(OSError):  # There is no descriptor to look with.
+                self._slots = asyncio.Semaphore(lanes(self._count, self._size))
+        self._borrowers += 1
+        try:
+            async with self._slots:
+                yield
+        finally:
+            self._borrowers -= 1
 
     def _trim(self) -> None:
         self.free_idle(self._idle_seconds)

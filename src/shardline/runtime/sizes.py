@@ -4,14 +4,13 @@ import re
 
 from shardline.errors import InvalidInputError
 
-_UNITS = {"": 1, "kB": 10**3} | {
-    f"{letter}{suffix}": base**power
-    for power, letter in enumerate("KMGT", 1)
-    for suffix, base in (("B", 1000), ("iB", 1024))
-}
+_SIZE = re.compile(r"(\d+(?:\.\d+)?) ?(?:([KMGT])(i?))?B?", re.IGNORECASE | re.ASCII)
 
 
 def bytes_of(text: str, what: str = "A size") -> int:
-    if not (match := re.fullmatch(r"(\d+(?:\.\d+)?) ?(kB|[KMGT]i?B|)", text)):
+    """`64G` is 64 GB, as in Kubernetes. Slurm means 7% more by it, so a budget that is copied from there still fits."""
+    if not (match := _SIZE.fullmatch(text)):
         raise InvalidInputError(f"{what} is like 500MB or 2GiB, not {text!r}.")
-    return int(min(float(match[1]) * _UNITS[match[2]], 1 << 62))
+    number, letter, is_binary = match.groups()
+    unit = (1024 if is_binary else 1000) ** ("KMGT".index(letter.upper()) + 1) if letter else 1
+    return int(min(float(number) * unit, 1 << 62))

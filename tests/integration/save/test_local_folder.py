@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import stat
 import time
@@ -50,6 +51,25 @@ def test_only_what_other_agents_have_left_goes_and_only_after_a_week(tmp_path, v
     with Hosted(str(tmp_path / "store"), tmp_path / "logs", **{variable: str(disk)}) as store, job(store):
         eventually(lambda: not old.exists())
     assert all(each.exists() for each in kept)
+
+
+def test_a_later_commit_removes_what_killed_agents_of_other_names_have_spilled(tmp_path):
+    spill = tmp_path / "spill"
+    variables = {"SHARDLINE_SPILL_DIR": str(spill), "SHARDLINE_MEMORY_BUDGET": "1M"}
+    with Hosted(str(tmp_path / "store"), tmp_path / "logs", **variables) as store:
+        with store.launch("run", 2, site="old") as old:
+            state = [{f"w{rank}": np.ones(1 << 20, np.uint8)} for rank in range(2)]
+            saves = [rank.snapshot(3, its) for rank, its in zip(old.ranks, state, strict=True)]
+            assert [each.wait(PATIENCE).status for each in saves] == ["held"] * 2
+            eventually(lambda: written_steps(spill) == [3] * 2)
+            shutil.copytree(spill, tmp_path / "left")
+        store.stop_agents()
+        shutil.copytree(tmp_path / "left", spill, dirs_exist_ok=True)
+        with store.launch("run", 1, site="new") as new:
+            new.ranks[0].restore(state[0] | state[1])
+            assert written_steps(spill) == [3] * 2
+            new.ranks[0].commit(4, state[0] | state[1])
+            eventually(lambda: not list(spill.glob("*/part-*")))
 
 
 def test_the_job_s_log_says_once_that_the_folder_takes_no_snapshot(tmp_path, caplog):

@@ -9,6 +9,7 @@ import sys
 import pytest
 from cgroups import memory_group
 from harness import eventually
+from hosted import Hosted
 
 from shardline.limits import MIB
 
@@ -64,3 +65,30 @@ def test_a_job_with_no_room_for_a_copy_still_restores(tmp_path, kind, free, outc
     """Arrays that have no pages yet must not lose them to an arena, and an owner's cache must fit beside the state."""
     run_job(tmp_path, "first", 4 * STATE)
     assert run_job(tmp_path, kind, free * MIB) == {outcome}
+
+
+CRASHING = """
+import sys, numpy as np
+from shardline import Checkpointer
+
+state, rest = {"w": np.ones(320 << 20, np.uint8)}, np.ones(1700 << 20, np.uint8)
+if len(sys.argv) > 1:
+    ckpt = Checkpointer(sys.argv[1], "run", rank=0, world_size=1, launch="first")
+    print(flush=True), input()
+    print(ckpt.snapshot(1, state).wait(100).status, flush=True), input()
+"""
+
+
+def test_a_rescue_leaves_the_memory_of_dead_workers_to_their_restart(tmp_path):
+    variables = {"SHARDLINE_SPILL_DIR": "/dev/shm", "OPENBLAS_NUM_THREADS": "1"}
+    with Hosted(str(tmp_path / "store"), tmp_path / "logs", **variables) as store, memory_group(1 << 40) as group:
+        command = group.wrap(sys.executable, "-c", CRASHING)
+        with subprocess.Popen([*command, store.store], stdin=-1, stdout=-1, text=True) as worker:
+            assert worker.stdout.readline()
+            group.limit(group.used + (320 + 170) * MIB)
+            print(file=worker.stdin, flush=True)
+            assert worker.stdout.readline() == "staged\n"
+            worker.kill()
+        eventually(lambda: store.steps("run") == [1], 300)
+        assert group.used < (320 + 170) * MIB
+        assert subprocess.run(command, check=False).returncode == 0 and not group.kills

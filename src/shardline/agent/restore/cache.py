@@ -19,7 +19,7 @@ from shardline.plan.restore.owners import ADDRESS_MAX, PARTITION_BYTES
 from shardline.protocol.coordinator_api import RestoreId
 from shardline.protocol.peer_api import Partition
 from shardline.runtime import clock
-from shardline.runtime.memory import available_bytes
+from shardline.runtime.memory import spare_bytes
 from shardline.runtime.tasks import Notifier, maybe_in_thread
 
 HELD_BYTES_MAX = 4096 * MIB
@@ -185,7 +185,7 @@ class PartitionCache:
     def _capacity(self) -> float:
         """It is measured while the cache has no memory. Loading a partition can take twice its size in buffers."""
         if not (self._held or self._unused):
-            self._last_capacity = min(HELD_BYTES_MAX, available_bytes() / 4)
+            self._last_capacity = min(HELD_BYTES_MAX, spare_bytes() / 4)
         return self._last_capacity
 
     def _make_room(self, save: SaveId, partition: Partition) -> bool:

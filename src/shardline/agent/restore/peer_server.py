@@ -67,7 +67,7 @@ class PeerServer:
         self._warm_cache = warm_cache
         self._traffic = traffic
         self._cache = PartitionCache()
-        self._warm_buffers = Buffers(EXTENTS_AT_ONCE, EXTENT_BYTES)
+        self._warm_buffers = Buffers(EXTENTS_AT_ONCE, EXTENT_BYTES, is_beside_workers=True)
         self._cutting = asyncio.Semaphore(_CUTS_AT_ONCE)
         self._loading = asyncio.Semaphore(EXTENTS_AT_ONCE)
         self._last_loaded = 0.0

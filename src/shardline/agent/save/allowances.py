@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from shardline.agent.save import memory
 from shardline.agent.save.room import Room
 from shardline.agent.worker_channel import WorkerChannel
-from shardline.limits import ARENAS, MIB
+from shardline.limits import ARENAS, DIP_MARGIN, MIB
 from shardline.plan.footing import Footing, choose_footing
 from shardline.protocol.agent_api import Allowance
 from shardline.protocol.coordinator_api import LaunchMember
@@ -43,6 +43,7 @@ class _Rank:
 class Allowances:
     def __init__(self, room: Room, mirror_bytes: Callable[[], int], on_change: Callable[[], None]) -> None:
         self.footing = Footing()
+        self.headroom = memory.Headroom(mirror_bytes)
         self._room, self._mirror_bytes, self._on_change = room, mirror_bytes, on_change
         self._ranks: dict[int, _Rank] = {}
         """By nonce."""
@@ -75,6 +76,9 @@ class Allowances:
     def note_dip(self, member: LaunchMember, dip: int) -> None:
         if rank := self._ranks.get(member.nonce):
             rank.dip = dip
+
+    def note_staged(self, member: LaunchMember) -> None:
+        self.headroom.measure(member.nonce, _total([each.dip for each in self._writers()]) / DIP_MARGIN)
 
     def note_joined(self, member: LaunchMember) -> None:
         """Until the share is known, the ranks get equal parts of what is free."""

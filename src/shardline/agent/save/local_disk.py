@@ -13,8 +13,6 @@ import asyncio
 import contextlib
 import logging
 import os
-import re
-import shutil
 from collections.abc import Callable, Collection, Mapping
 from typing import NamedTuple, TypeVar
 
@@ -35,10 +33,7 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 _PREFIX = "launch-"
-_AN_AGENTS = re.compile(r"(part|launch)-[0-9a-f]{16}|[0-9]+")
-_SEARCH_SECONDS, _RETRY_SECONDS, _SWEEP_SECONDS = 1.0, 5.0, 3600.0
-STRANGERS_SECONDS = 7 * 86_400.0
-"""How long what a job of another store has left may stay. Only an agent of that store can ask whether it is needed."""
+_SEARCH_SECONDS, _RETRY_SECONDS = 1.0, 5.0
 
 _thread = ThreadPool(1)
 
@@ -68,15 +63,6 @@ class LocalDisk:
                 self.is_searched = False
             await asyncio.sleep(_SEARCH_SECONDS if self.is_searched or trouble else _SEARCH_SECONDS / 20)
         await asyncio.Event().wait()
-
-
-async def keep_sweeping(folders: Collection[HostFolder]) -> None:
-    """Remove what the agents of other stores or host names have left beside these folders, long ago."""
-    while True:
-        for folder in folders:
-            with contextlib.suppress(OSError):
-                await _off_the_loop(_sweep_strangers, folder, clock.calendar_time() - STRANGERS_SECONDS)
-        await asyncio.sleep(_SWEEP_SECONDS)
 
 
 class Registration:
@@ -159,16 +145,6 @@ def _search(folder: HostFolder, own: Collection[int]) -> Leftovers | None:
     )
     del turn
     return found
-
-
-def _sweep_strangers(own: HostFolder, before: float) -> None:
-    """The user may keep other things beside these folders, under any name."""
-    for path in sorted(set(own.path.parent.glob("shardline-*-" + "[0-9a-f]" * 16)) - {own.path}):
-        with contextlib.suppress(OSError):
-            is_an_agents = all(_AN_AGENTS.fullmatch(each.name) for each in path.iterdir())
-            if is_an_agents and path.lstat().st_mtime < before and HostFolder(path).is_abandoned():
-                log.warning("Removing %s, which no job has used for a week", path)
-                shutil.rmtree(path)
 
 
 async def _off_the_loop(job: Callable[..., T], *arguments: object) -> T:

@@ -1,5 +1,9 @@
 """Checks for free memory before snapshots allocate it. The kernel would grant any size, and kill a process later."""
 
+import contextlib
+import math
+from collections.abc import Callable
+
 from shardline.agent.save import freeing
 from shardline.agent.save.folder import HostFolder
 from shardline.errors import StagingError
@@ -8,6 +12,30 @@ from shardline.runtime.memory import RESERVE_BYTES, available_bytes, private_byt
 
 _SLACK = 1 / 16
 """Of the memory that is free, this much is left for the trainer to grow into, and for the agent's buffers."""
+
+
+class Headroom:
+    """What a launch's workers leave for the agent's buffers. See journal/buffers-beside-a-restart.md.
+
+    A rescue begins when they are dead and all their memory is free. But a restart takes that again within seconds.
+    """
+
+    def __init__(self, mirror_bytes: Callable[[], int]) -> None:
+        self._mirror_bytes = mirror_bytes
+        self._found: dict[int, tuple[float, float]] = {}
+        """By nonce, the last two figures. A worker that dies just after its call may be gone before the last."""
+
+    def measure(self, nonce: int, dips: float) -> None:
+        """Call this when that worker has staged. `dips` is what the host's next step takes again."""
+        with contextlib.suppress(OSError):  # There is no descriptor to look with.
+            found = available_bytes() + freeing.pending_bytes() + self._agents_bytes() - dips
+            self._found[nonce] = self._found.get(nonce, (found, found))[1], found
+
+    def left(self) -> float:
+        return min(map(min, self._found.values())) - self._agents_bytes() if self._found else math.inf
+
+    def _agents_bytes(self) -> int:
+        return private_bytes() + self._mirror_bytes()
 
 
 def room(folder: HostFolder | None) -> float:

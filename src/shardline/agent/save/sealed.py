@@ -5,6 +5,7 @@ holder can supply the part, and whoever takes it can check it against what the o
 """
 
 import asyncio
+import mmap
 import os
 from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterator, Sequence
@@ -115,7 +116,7 @@ class InFiles(InMemory):
 
     async def read(self, address: int, size: int) -> Scattered:
         def fetch() -> None:
-            scratch = memoryview(bytearray(min(size, _FETCHED_BYTES)))
+            scratch = _scratch()
             for start in range(address, address + size, _FETCHED_BYTES):
                 self.copy_to(scratch, start, min(_FETCHED_BYTES, address + size - start))
 
@@ -251,7 +252,7 @@ def require_not_overwritten(part: SealedPart) -> None:
 
 async def require_digest(arena: Arena, digest: int) -> None:
     def hash_all() -> int:
-        found, scratch = 0, np.empty(_FETCHED_BYTES, np.uint8)
+        found, scratch = 0, np.frombuffer(_scratch(), np.uint8)
         for start in range(0, content.size, _FETCHED_BYTES):
             content.copy_to(scratch.data, start, size := min(_FETCHED_BYTES, content.size - start))
             found += hash_of(scratch[:size], start)
@@ -261,6 +262,11 @@ async def require_digest(arena: Arena, digest: int) -> None:
     found = await in_thread(hash_all)
     if found % 2**64 != digest:
         raise CopyLostError("Its arena on the host's disk is damaged.")
+
+
+def _scratch() -> memoryview:
+    """malloc would keep as much for good, for each thread that has ever had one."""
+    return memoryview(mmap.mmap(-1, _FETCHED_BYTES, mmap.MAP_PRIVATE))
 
 
 def _cut(places: Ints, addresses: Ints, address: int, size: int) -> Ints:

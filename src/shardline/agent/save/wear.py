@@ -5,12 +5,14 @@ What is owed is kept in a file beside the folder, or each restart of a job would
 
 import contextlib
 import os
+from pathlib import Path
 
 from shardline.agent.save.folder import HostFolder
 from shardline.runtime import clock
 
 WRITES_A_DAY = 1.0
 """How often the drive may be filled in a day. Most are rated for at least this. See journal/parts-on-the-disk.md."""
+SUFFIX = ".writes"
 _DAY_SECONDS = 86_400.0
 _STORED_SECONDS_MIN = _DAY_SECONDS / 100
 """Less is not worth a file that would stay behind."""
@@ -19,7 +21,7 @@ _STORED_SECONDS_MIN = _DAY_SECONDS / 100
 class Wear:
     def __init__(self, folder: HostFolder | None) -> None:
         self.writes_a_day = WRITES_A_DAY
-        self._path = folder.path.with_name(f"{folder.path.name}.writes") if folder else None
+        self._path = folder.path.with_name(folder.path.name + SUFFIX) if folder else None
         self._paid_at = clock.now()
 
     @property
@@ -47,3 +49,10 @@ class Wear:
 
     def _seconds_owed(self) -> float:
         return max(self._paid_at - clock.now(), 0)
+
+
+def remove_if_paid(path: Path) -> None:
+    """Such a file then tells no agent anything, whichever has written it."""
+    with contextlib.suppress(OSError, ValueError):
+        if path.lstat().st_uid == os.geteuid() and path.is_file() and int(path.read_text()) < clock.calendar_time():
+            path.unlink()

@@ -3,10 +3,8 @@
 import contextlib
 import math
 
+from shardline.limits import DIP_MARGIN
 from shardline.runtime.memory import peak_and_resident_bytes
-
-_MARGIN = 1.25
-"""A step takes its memory faster than arenas can give way, so the slack alone is too little."""
 
 
 class Dip:
@@ -29,4 +27,4 @@ class Dip:
             with contextlib.suppress(OSError, ValueError):
                 peak, resident = peak_and_resident_bytes()
                 if peak > self._old_peak:
-                    self.size = max(self.size, int((peak - resident) * _MARGIN))
+                    self.size = max(self.size, int((peak - resident) * DIP_MARGIN))

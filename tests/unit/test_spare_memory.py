@@ -1,0 +1,66 @@
+"""The agent's buffers follow the memory that its workers leave."""
+
+import asyncio
+import contextlib
+import math
+
+import pytest
+
+from shardline.agent.save import memory as agents_memory
+from shardline.limits import MIB
+from shardline.objects import spares
+from shardline.objects.interface import PIECE_BYTES_MAX
+from shardline.runtime import buffers, memory
+
+
+def test_what_dead_workers_and_a_dip_have_freed_is_not_spare(monkeypatch: pytest.MonkeyPatch) -> None:
+    host = {"free": 500, "private": 30, "mirrors": 0}
+    monkeypatch.setattr(agents_memory, "available_bytes", lambda: host["free"])
+    monkeypatch.setattr(agents_memory, "private_bytes", lambda: host["private"])
+    monkeypatch.setattr(agents_memory.freeing, "pending_bytes", int)
+    headroom = agents_memory.Headroom(lambda: host["mirrors"])
+    assert headroom.left() == math.inf
+    headroom.measure(1, dips=100)
+    host["free"] = 9000
+    headroom.measure(1, dips=100)  # The worker has died just after its call.
+    assert headroom.left() == 400
+    host |= {"private": 80, "mirrors": 200}
+    assert headroom.left() == 150
+    headroom.measure(1, dips=100)  # It lives after all, and has shrunk.
+    assert headroom.left() > 8000
+
+
+def test_pieces_that_a_cancelled_upload_still_sends_count_against_the_next(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def leave(_: memoryview) -> None:
+        pass
+
+    async def run() -> None:
+        pool, is_over = spares.Spares(), False
+        sent.append(await pool.filled(PIECE_BYTES_MAX, leave, lambda: is_over))
+        sent.append(await pool.filled(PIECE_BYTES_MAX, leave, lambda: is_over))
+        third = asyncio.create_task(pool.filled(PIECE_BYTES_MAX, leave, lambda: is_over))
+        assert len(await pool.filled(1000, leave, lambda: is_over)) == 1000
+        assert not (await asyncio.wait([third], timeout=0.05))[0]
+        sent.pop()[:4] = b"sent"
+        assert (await third)[:4] == b"sent"
+        is_over = True  # Now only a stuck connection has them.
+        assert (await pool.filled(PIECE_BYTES_MAX, leave, bool))[:4] != b"sent"
+
+    sent: list[memoryview] = []
+    monkeypatch.setattr(spares, "spare_bytes", lambda: (5 - len(sent)) * PIECE_BYTES_MAX)
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(("spare", "count"), [(0, 1), (20, 2), (1000, 8)])
+def test_a_pool_beside_workers_is_as_wide_as_fits(spare: int, count: int, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def run() -> None:
+        pool = buffers.Buffers(8, MIB, is_beside_workers=True)
+        async with contextlib.AsyncExitStack() as stack:
+            for _ in range(count):
+                assert not pool.are_all_lent
+                await stack.enter_async_context(pool.borrow())
+            assert pool.are_all_lent
+
+    monkeypatch.setattr(memory, "available_bytes", lambda: 1 << 40)
+    monkeypatch.setattr(memory, "_left_by_workers", [lambda: spare * MIB])
+    asyncio.run(run())
