@@ -41,13 +41,13 @@ _HEALTHY_AND = "speed.dense_restore --ailment none && python -m benchmarks.speed
 
 BENCHMARKS = {
     "lost_time": Benchmark(
-        "lost_time calls && python -m benchmarks.lost_time replicas && python -m benchmarks.lost_time failures",
+        "lost_time all",
+        Goal("Seconds lost a day with 2,048 writers and their replicas, as a model", cell("2,048", "Lost"), most=100),
+        Goal("... if those are compared in turns", cell(".* with `compare_in_turns`", "Lost"), most=80),
+        Goal("... with 16,384 writers", cell("16,384", "Lost"), most=450),
+        Goal("... by a tenant", cell("A tenant", "Lost"), most=1200),
         Goal("A snapshot of 2.44 GB stops the trainer (ms)", cell("A call stops", "Found"), most=10),
-        Goal("Seconds lost a day with 2,048 writers, as a model", cell("The first target", "Found"), most=80),
-        Goal("... times fewer than with DCP at its best", cell(".* fewer than DCP", "Found"), least=6),
-        Goal("... with its replicas compared on an accelerator", cell("On an accelerator, with", "Found"), most=100),
-        Goal("... and in turns", cell("On an accelerator, in turns, with", "Found"), most=80),
-        Goal("Seconds lost a day with 16,384 writers, as a model", cell("The second target", "Found"), most=450),
+        Goal("With no replicas, times fewer seconds lost than with DCP", cell(".* fewer than DCP", "Found"), least=6),
     ),
     "failures": Benchmark(
         "failures",

@@ -1,20 +1,21 @@
 """The seconds that each accelerator loses in a day, with PyTorch DCP and with Shardline. Run it from the root:
 
-    python -m benchmarks.lost_time calls > lost.jsonl        # 6 minutes, 16 cores, 70 GB; needs torch
-    python -m benchmarks.lost_time replicas >> lost.jsonl    # 1 minute, 8 cores, 35 GB; needs torch
-    python -m benchmarks.lost_time failures >> lost.jsonl    # 4 minutes, 32 cores, 90 GB; needs `unshare` and `tc`
-    python -m benchmarks.lost_time report lost.jsonl
+    python -m benchmarks.lost_time all >> lost.jsonl    # 8 minutes, 32 cores, 90 GB
+    python -m benchmarks.lost_time report lost.jsonl    # pools several runs
 
+`all` measures the three targets. It needs root, cgroups of version 1, `unshare`, `tc`, and what `make test` installs.
 Each measurement prints a line, and the report pools all lines. Without a file, it shows the published figures.
 """
 
 import json
+import secrets
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Annotated, Any
 
 import typer
 
+from benchmarks.lost_time import everything
 from benchmarks.lost_time import failures as jobs
 from benchmarks.lost_time import report as tables
 from benchmarks.lost_time.model import WORKER_GB
@@ -23,6 +24,21 @@ from shardline.bench.job import unwind_on_signals
 app = typer.Typer(help=__doc__, add_completion=False, rich_markup_mode=None, pretty_exceptions_enable=False)
 Folder = Annotated[Path | None, typer.Option("--dir", help="A folder on the disk to use.")]
 WAYS_HELP = "Also save, blocking (a snapshot without overlap), and the bare copies fork and parallel."
+
+
+@app.command("all")
+def measure_all(
+    seed: Annotated[int | None, typer.Option(help="Chooses the failures' moments. By default a new one.")] = None,
+    trial: Annotated[bool, typer.Option("--trial", help="Only try the parts out, at tiny sizes.")] = False,
+) -> None:
+    """Measure the inputs of all three targets, and work out their days. Exits with 1 if a limit is missed."""
+    seed = secrets.randbelow(1 << 20) if seed is None else seed
+    with TemporaryDirectory(prefix="lost-time-") as folder:
+        with (path := Path(folder, "lines")).open("w") as lines:
+            for line in everything.measure(everything.TRIAL if trial else everything.STAGES, seed):
+                print(line, file=lines)
+                print(line, flush=True)
+        report(path)
 
 
 @app.command()

@@ -7,8 +7,12 @@ from typing import NamedTuple
 from shardline.plan.fingerprints import TURNS
 
 DAY, WORKER_GB = 86_400, 2.44
-REPLICA_GB, REPLICAS = 26, 64
-"""What a rank of the first target holds of declared replicas, and how many ranks hold each."""
+REPLICAS = 64
+"""How many ranks of the first target hold each replica."""
+REPLICA_GB = {"first": 26, "second": 14}
+"""What a rank holds of declared replicas. The second target's is what a restore delivers to it beyond its own share."""
+SHARE_GB, RESTORED_GB, LINK_GB_S, AGENT_CORES = 9.5, 65, 20, 8
+"""A host of the second target: what it mirrors, what a restore delivers to it, its link, and its spare cores."""
 DEVICE_GB_S = 4000
 """Assumed: five sixths of the bandwidth of an H200's memory."""
 STORED_RATIO = 1.5
@@ -19,6 +23,7 @@ class Target(NamedTuple):
     """Times are in seconds."""
 
     title: str
+    writers: int
     step: float
     mirror: float
     """How long a host's link takes for its share of the state."""
@@ -32,7 +37,7 @@ class Target(NamedTuple):
     """If not, the hosts' links have no cap once the job has failed."""
     leader: float
     """What the leader adds to a restart at the real count of ranks, to let them join and to plan their restore.
-    It alone is measured, by benchmarks/scale/headroom.py."""
+    It is assumed only if benchmarks/scale/headroom.py has not measured it."""
     hosts: int
     racks: int
     tensors: int
@@ -43,6 +48,7 @@ class Target(NamedTuple):
 TARGETS = {
     "first": Target(
         "2,048 writers, 5 TB",
+        writers=2048,
         step=20,
         mirror=10,
         commit=37,
@@ -58,8 +64,9 @@ TARGETS = {
     ),
     "second": Target(
         "16,384 writers, 39 TB",
+        writers=16_384,
         step=20,
-        mirror=9.5 / 20,
+        mirror=SHARE_GB / LINK_GB_S,
         commit=98,
         interval=600,
         restart=20,
@@ -71,7 +78,7 @@ TARGETS = {
         replicated_tensors=5,
         failures={"workers": 3, "host": 7, "rack": 1, "regrowth": 1, "storage": 1 / 7},
     ),
-    "trial": Target("only tries the benchmark out", 1, 0.1, 0.5, 600, 1, {"host": 1}, True, 0, 2, 2, 2, 1),
+    "trial": Target("only tries the benchmark out", 16, 1, 0.1, 0.5, 600, 1, {"host": 1}, True, 0, 2, 2, 2, 1),
 }
 FROM_STORAGE = "storage"
 """This kind is not run. It loses the time since the last commit, and a read takes as long as a commit."""
@@ -108,16 +115,16 @@ class Comparing(NamedTuple):
     """What a snapshot on the path for devices adds to a step on the host, whatever its bytes."""
 
 
-def stalls_with_replicas(call_ms: float, found: Comparing) -> dict[str, float]:
-    """The first target's stall in ms. A device clones the rank's own share and hashes the rest, between its kernels."""
-    clone_ms, hash_ms = (1e3 * each / DEVICE_GB_S for each in (2 * WORKER_GB, REPLICA_GB))
+def stalls_with_replicas(call_ms: float, found: Comparing, replica_gb: float) -> dict[str, float]:
+    """A snapshot's stall in ms. A device clones the rank's own share and hashes the rest, between its kernels."""
+    clone_ms, hash_ms = (1e3 * each / DEVICE_GB_S for each in (2 * WORKER_GB, replica_gb))
     own_ms = WORKER_GB * found.blocking
     return {
         "On an accelerator": found.device_call + clone_ms + hash_ms,
         "On an accelerator, in turns": found.device_call + clone_ms + hash_ms / TURNS,
-        "In the host's memory": call_ms + REPLICA_GB * found.call,
-        "... without `overlap`": own_ms + REPLICA_GB * found.blocking,
-        "... without `overlap`, in turns": own_ms + REPLICA_GB * found.in_turns,
+        "In the host's memory": call_ms + replica_gb * found.call,
+        "... without `overlap`": own_ms + replica_gb * found.blocking,
+        "... without `overlap`, in turns": own_ms + replica_gb * found.in_turns,
     }
 
 
@@ -128,6 +135,13 @@ class Loss(NamedTuple):
     """None if the job went back to its last commit."""
     restore: float
     """From the end of the scheduler's delay, through the joining, until the slowest rank's restore has returned."""
+
+
+def at_an_agents_rate(kind: str, loss: Loss, gb_s: float) -> Loss:
+    """The scaled job fills its links. A real host waits longer, and has an older mirror if it is lost."""
+    more = max(0, 1 / gb_s - 1 / LINK_GB_S)
+    redone = None if loss.redone is None else loss.redone + SHARE_GB * more * (kind in ("host", "rack"))
+    return Loss(redone, loss.restore + RESTORED_GB * more)
 
 
 class Day(NamedTuple):

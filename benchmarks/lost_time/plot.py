@@ -1,11 +1,12 @@
-"""Draws the seconds lost a day at both targets."""
+"""Draws the seconds lost a day at the three targets."""
 
 from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-from benchmarks.lost_time.model import TARGETS
-from benchmarks.lost_time.report import LIMITS, Results
+from benchmarks.lost_time.model import TARGETS, Day
+from benchmarks.lost_time.report import Results
+from benchmarks.tenant.day import day_of
 
 _TERMS = {
     "redone": ("work that is redone", "#3b6ea5"),
@@ -14,12 +15,24 @@ _TERMS = {
 }
 
 
+def _panels(results: Results) -> dict[str, dict[str, Day]]:
+    panels = {}
+    for name in "first", "second":
+        days = {title: day for title, day in results.days(name).items() if title.startswith("DCP")}
+        heading = f"{TARGETS[name].title}, {sum(TARGETS[name].failures.values()):.0f} restarts a day"
+        panels[heading] = days | {"Shardline": results.days_with_replicas(name)["On an accelerator"]}
+    return panels | {
+        "A tenant with 64 writers, 5.4 TB and too little memory for DCP": {"Shardline": day_of(results.tenant)}
+    }
+
+
 def draw(results: Results, path: Path) -> None:
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "lost-time"})
-    figure, panels = plt.subplots(len(LIMITS), figsize=(9, 4.8), layout="constrained")
-    for axes, name in zip(panels, LIMITS, strict=True):
-        days, target = results.days(name), TARGETS[name]
-        titles, ends = [title.replace("`", "") for title in days], [0.0] * len(days)
+    shown = _panels(results)
+    heights = [len(days) for days in shown.values()]
+    figure, panels = plt.subplots(len(shown), figsize=(9, 4.8), layout="constrained", height_ratios=heights)
+    for axes, (heading, days) in zip(panels, shown.items(), strict=True):
+        titles, ends = list(days), [0.0] * len(days)
         for term, (label, color) in _TERMS.items():
             seconds = [getattr(day, term) for day in days.values()]
             bars = axes.barh(titles, seconds, 0.62, left=ends, label=label, color=color)
@@ -28,7 +41,7 @@ def draw(results: Results, path: Path) -> None:
         for text in (totals[-1], axes.get_yticklabels()[-1]):
             text.set_fontweight("bold")
         axes.invert_yaxis()
-        axes.set_title(f"{target.title}, {sum(target.failures.values()):.0f} restarts a day", loc="left", size=11)
+        axes.set_title(heading, loc="left", size=11)
         axes.set(xlim=(0, 1.12 * max(ends)))
         axes.tick_params(axis="y", length=0)
         axes.spines[["top", "right"]].set_visible(False)

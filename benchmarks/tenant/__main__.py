@@ -29,14 +29,19 @@ def main() -> None:
     parser.add_argument("--faster", type=float, default=1)
     parser.add_argument("--step-seconds", type=float, default=TENANT.step)
     parser.add_argument("--disk-seconds", type=float, default=TENANT.disk, help="For a share. With 0 it has no cap.")
-    parser.add_argument("--free", nargs="+", type=float, default=rows.FREE, help="For `kills`, in shares.")
+    parser.add_argument("--free", nargs="+", type=float, default=rows.FREE, help="For `memory` and `kills`, in shares.")
+    parser.add_argument("--restores", nargs="+", choices=rows.RESTORES, default=rows.RESTORES, help="For `notice`.")
     parser.add_argument("--ways", nargs="+", choices=rows.WAYS, default=rows.WAYS, help="For `kills`.")
     parser.add_argument("--store", choices=("folder", "bucket"), default="bucket", help="A folder has no cap.")
     parser.add_argument("--keep", type=Path, help="A new folder in which to leave the logs.")
     options = parser.parse_args()
     share, commit = int(options.megabytes * 1e6), TENANT.commit / options.faster
     network = start_network(HOSTS, 2 * share * 8e-6 / commit)
-    chosen = rows.ROWS | {"kills": partial(rows.kills, frees=options.free, ways=options.ways)}
+    chosen = rows.ROWS | {
+        "kills": partial(rows.kills, frees=options.free, ways=options.ways),
+        "memory": partial(rows.memory, frees=options.free),
+        "notice": partial(rows.notice, restores=options.restores),
+    }
     found: list[rows.Figures] = []
     with contextlib.ExitStack() as stack:
         (root := options.keep or Path(stack.enter_context(tempfile.TemporaryDirectory()))).mkdir(exist_ok=True)
@@ -46,10 +51,10 @@ def main() -> None:
             (folder := root / row).mkdir()
             store = bucket.new_address() if bucket else str(folder / "store")
             for figures in chosen[row](Site(network, folder, store, share, step, disk, 120 + 12 * step + 4 * commit)):
-                found.append({"row": row} | figures)
+                found.append({"row": row, "faster": options.faster} | figures)
                 rounded = {key: round(each, 3) if isinstance(each, float) else each for key, each in found[-1].items()}
                 print(json.dumps(rounded), flush=True)
-    print(table(found, options.faster))
+    print(table(found))
 
 
 if __name__ == "__main__":

@@ -18,6 +18,8 @@ from shardline.limits import NOTICE_SECONDS
 Figures = dict[str, Any]
 WAYS = "snapshot", "overlap", "save", "commit", "restore", "growth", "one-limit", "dcp"
 FREE = 0.2, 0.4, 1.05, 1.2, 2.3, 4.4, 8
+RESTORES = "default", "held"
+"""Only "held" returns before the snapshot is committed."""
 _NOTICE_SHARE = 30 / TENANT.step
 """The notice lasts that much of a step."""
 _SETTLED_STEP = 3
@@ -32,9 +34,11 @@ def plain(site: Site) -> Iterator[Figures]:
         yield {f"{key}_seconds": median(found) for key in keys if (found := running.slowest(key))}
 
 
-def memory(site: Site) -> Iterator[Figures]:
+def memory(site: Site, frees: Sequence[float] = FREE) -> Iterator[Figures]:
     """What held snapshots take and stall: with plenty, with no disk, with a disk, and with the disk alone."""
     for free, disk in (8, ""), (4.4, ""), (2.3, "SHARDLINE_SPILL_DIR"), (1.2, "SHARDLINE_SPILL_DIR"), (1.2, ""):
+        if free not in frees:
+            continue
         with job(site, free, disk=disk, steps=8) as running:
             running.until(lambda: running.slowest("stall")[7:])
             yield {"free": free, "has_disk": bool(disk)} | _of_snapshots(running)
@@ -71,10 +75,11 @@ def crash(site: Site) -> Iterator[Figures]:
         site = _with_new_run(site)
 
 
-def notice(site: Site) -> Iterator[Figures]:
+def notice(site: Site, restores: Sequence[str] = RESTORES) -> Iterator[Figures]:
     """With 1.2 shares free, SIGTERM leaves time only for the local disk. New pods come to the same disks."""
-    for restores in None, "held":  # Only "held" returns before the snapshot is committed.
-        yield {"restores": restores} | _ended(site, "SHARDLINE_LOCAL_DIR", site.step_seconds * _NOTICE_SHARE, restores)
+    for each in restores:
+        step = "held" if each == "held" else None
+        yield {"restores": each} | _ended(site, "SHARDLINE_LOCAL_DIR", site.step_seconds * _NOTICE_SHARE, step)
         site = _with_new_run(site)
 
 

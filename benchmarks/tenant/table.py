@@ -5,11 +5,12 @@ from collections.abc import Callable
 from functools import partial
 from typing import Any
 
-from benchmarks.lost_time.model import TENANT, Loss, day_of_a_tenant
+from benchmarks.lost_time.model import TENANT
+from benchmarks.tenant.day import LOST_MAX, day_of, inputs_of
 from benchmarks.tenant.rows import Figures
 
 
-def table(found: list[Figures], faster: float) -> str:
+def table(found: list[Figures]) -> str:
     def one(row: str, key: str, **chosen: object) -> Any:
         return next(each for each in found if each["row"] == row and chosen.items() <= each.items())[key]
 
@@ -27,11 +28,6 @@ def table(found: list[Figures], faster: float) -> str:
     def line(title: str, goal: object, ours: Callable[[], object], theirs: Callable[[], object] = str) -> str:
         cells = [title, _cell(ours), _cell(theirs), str(goal)]
         return f"| {' | '.join(cells)} |\n" if cells[1] or cells[2] else ""
-
-    def measured(figure: Callable[[], float], otherwise: float) -> tuple[float, str]:
-        with contextlib.suppress(StopIteration, KeyError, TypeError):
-            return figure(), "measured"
-        return otherwise, "assumed"
 
     text = "\n| | Shardline | DCP's `async_save` | Goal |\n|---|---|---|---|\n"
     text += line("Shares for held snapshots, with no disk", 4, lambda: held_in(free=4.4))
@@ -60,24 +56,17 @@ def table(found: list[Figures], faster: float) -> str:
     )
     text += line("SIGTERM with time for a commit: steps redone", 1, lambda: one("evicted", "redone_steps"))
     text += line("... with time only for the disk", 1, lambda: one("notice", "redone_steps"))
-    for title, restores in ("... that restore (s)", None), ('... with "held" (s)', "held"):
+    for title, restores in ("... that restore (s)", "default"), ('... with "held" (s)', "held"):
         text += line(title, "", partial(one, "notice", "restore_seconds", restores=restores))
     text += line("All is killed: steps redone", "1, and two writes", lambda: one("killed", "redone_steps", free=1.2))
     text += line("Jobs with a process killed for memory", 0, lambda: kills(False), lambda: kills(True))
 
-    inputs = {
-        "The stall, over a plain copy, but at least 1": measured(lambda: max(stall("memory"), 1), 1.25),
-        "The same hosts: whole steps redone": measured(lambda: one("notice", "redone_steps"), 0),
-        "... the restore (s)": measured(lambda: one("notice", "restore_seconds") * faster, TENANT.disk),
-        "A restore from the bucket (s)": measured(lambda: one("little", "restore_seconds") * faster, TENANT.commit),
-    }
-    ratio, redone, restore, download = (value for value, _ in inputs.values())
-    day = day_of_a_tenant(ratio, Loss(redone * TENANT.step, restore), download)
+    inputs, day = inputs_of(found), day_of(found)
     text += f"\nThe day is a model. These are assumed: {TENANT}\n"
     text += "".join(f"- {title}: {value:.3g}, {how}\n" for title, (value, how) in inputs.items())
     text += f"Stalls {day.stalls:.0f} s, redone work {day.redone:.0f} s, restores {day.restores:.0f} s.\n"
     text += f"If `overlap` hid the whole copy, which is assumed, it would be {day.lost - day.stalls:.0f} s.\n"
-    return text + f"Seconds lost a day: {day.lost:.0f}, against a goal of 1200."
+    return text + f"Seconds lost a day: {day.lost:.0f}, against a goal of {LOST_MAX}."
 
 
 def _has(found: list[Figures], row: str) -> bool:

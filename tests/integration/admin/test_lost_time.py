@@ -12,7 +12,7 @@ COMMAND, ROOT = (sys.executable, "-m", "benchmarks.lost_time"), Path(__file__).p
 
 
 def run(*arguments):
-    return subprocess.run([*COMMAND, *map(str, arguments)], cwd=ROOT, capture_output=True, text=True, timeout=300)
+    return subprocess.run([*COMMAND, *map(str, arguments)], cwd=ROOT, capture_output=True, text=True, timeout=540)
 
 
 def printed(*arguments):
@@ -55,3 +55,30 @@ def test_a_day_adds_up(tmp_path):
     # A device reads and writes 2.44 GB and reads 26 GB at 4,000 GB/s, which adds 7.72 ms. The host marks 26 GB in 26.
     assert "| On an accelerator | 46 | 37 | 5 | 88 |" in done.stdout and "host's memory | 134 |" in done.stdout
     assert done.returncode == 0
+
+
+def test_the_headline_counts_the_leader_the_agents_rate_and_the_tenant(tmp_path):
+    failures = {f"second held {kind}": [[10, 4]] for kind in ("workers", "host", "rack", "regrowth")}
+    lines = [
+        {"calls": {"snapshot": [90, 0, 3, 4, 1, 1, *[0] * 4]}, "failures": failures, "replicas": [100, 10, 1, 5.28]},
+        {"writers": 16384, "join_seconds": 2, "restore_plan_seconds": 5},
+        {"way": "peer", "GB/s": 7, "agent": 1, "peer": 1},
+        {"row": "notice", "faster": 6, "restores": "held", "redone_steps": 1, "restore_seconds": 10},
+    ]
+    (path := tmp_path / "lines").write_text("\n".join(map(json.dumps, lines)))
+    done = run("report", path)
+    # A call takes 10 ms. Eight cores move 4 GB/s, so 12 restores take 7 + 4 + 13 s, and 8 mirrors are 1.9 s older.
+    # The weekly restart from storage redoes 398 s, and waits for 7 + 98.
+    assert "| 16,384 writers | 43 | 192 | 303 | 538 | 450 MISSED |" in done.stdout
+    # Two restores from the disks take 60 s each, and 9 in 14 days from the bucket take 374.
+    assert "| A tenant | 315 | 991 | 360 | 1,666 | 1,200 MISSED |" in done.stdout
+    assert "disks (s) | 60 | measured |" in done.stdout and "bucket (s) | 374 | assumed |" in done.stdout
+    assert done.returncode == 1
+
+
+@pytest.mark.skipif(not is_possible(), reason="It needs network namespaces.")
+def test_one_command_runs_every_part():
+    done = run("all", "--trial")
+    assert "| A tenant | " in done.stdout, done.stdout + done.stderr
+    for key in "calls", "replicas", "peer", "restore_plan_seconds", "trial held host", "plain_copy_seconds":
+        assert f'"{key}"' in done.stdout
