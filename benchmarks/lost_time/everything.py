@@ -48,6 +48,6 @@ def measure(stages: Sequence[list[str]], seed: int) -> Iterator[str]:
 
 def _run(command: str, seed: int) -> subprocess.CompletedProcess[str]:
     words = f"-m benchmarks.{command.format(seed=seed)}".split()
-    print("$ python", *words, file=sys.stderr, flush=True)
+    sys.stderr.write(f"$ python {' '.join(words)}\n")
     environment = os.environ | {"PATH": os.pathsep.join([str(Path(sys.executable).parent), *os.get_exec_path()])}
     return subprocess.run([sys.executable, *words], cwd=_ROOT, env=environment, stdout=subprocess.PIPE, text=True)
