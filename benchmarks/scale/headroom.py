@@ -10,12 +10,14 @@ import asyncio
 import json
 import multiprocessing
 import os
+import resource
 import statistics
 import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
+from ipaddress import IPv4Address
 from multiprocessing.connection import Connection
 from typing import Annotated, Any, cast
 
@@ -25,6 +27,7 @@ import typer
 from shardline.admin.client import Admin
 from shardline.agent import calls
 from shardline.agent.context import AgentContext, HostContext
+from shardline.agent.group.groups import Groups
 from shardline.agent.launch import HostLaunch
 from shardline.agent.restore.sources import BlockFetcher, look_up
 from shardline.agent.save.state import Staging
@@ -39,15 +42,19 @@ from shardline.plan.boxes import Tensor
 from shardline.plan.layout import Holdings, Layout
 from shardline.plan.restore.overlaps import Overlaps
 from shardline.protocol import agent_api as api
+from shardline.protocol import combiner_api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, RestoreId
 from shardline.protocol.election_api import IsLeading
 from shardline.protocol.messages import Done, Message
+from shardline.rpc.auth.names import AgentKey
+from shardline.rpc.auth.tokens import job_token
 from shardline.rpc.client import Client
-from shardline.rpc.config import parse_address, token_from_environment
+from shardline.rpc.config import address_of, named, parse_address, token_from_environment
 from shardline.rpc.host_channel import Arena
+from shardline.rpc.server import listen, serve
 
 TENSORS, WORKERS_PER_HOST, PATIENCE = 300, 8, 600.0
-PROCESSES = max(1, (os.cpu_count() or 1) * 3 // 4)
+PROCESSES = max(1, len(os.sched_getaffinity(0)) * 3 // 4)
 
 
 def layout_of(rank: int, world_size: int, writers: int, columns: int) -> bytes:
@@ -83,9 +90,15 @@ class Host:
         self.ranks = list(range(number * WORKERS_PER_HOST, (number + 1) * WORKERS_PER_HOST))
         self.layouts = [layout_of(rank, world_size, writers, self.columns) for rank in self.ranks]
         self.world_size = world_size
-        shared = HostContext(token_from_environment(), f"host-{number}:1", is_warm=False, host=f"host-{number}")
+        token, key, listener = token_from_environment(), AgentKey(), listen(f"{IPv4Address('127.1.0.0') + number}:0")
+        shared = HostContext(token, named(key.name, address_of(listener)), is_warm=False, host=f"host-{number}")
         self.context = AgentContext.of_servers(store, shared)
         self.launch = HostLaunch(launch, self.context)
+        # Without its group, each host would call the leader itself.
+        (groups := Groups(has_one_leader=True)).add(launch, self.launch.group)
+        asked = combiner_api.Request
+        serving = serve(listener, job_token(token), asked, groups.serve, asked, role="agent", name=key.name, key=key)
+        self._serving = asyncio.create_task(serving)
         self.mailbox = Mailbox()
         self.channel = cast(WorkerChannel, self.mailbox)
         self.arena = Arena.create("arena", (64 + 3 * self.columns) * TENSORS)
@@ -94,7 +107,7 @@ class Host:
     async def join(self) -> None:
         # These hosts also save, without restoring first, into runs that the benchmarks have filled.
         members = [LaunchMember(rank + 1, rank, self.world_size, False, 3, overwrite=True) for rank in self.ranks]
-        self.workers = [self.launch.add(member, self.channel) for member in members]
+        self.workers = [self.launch.add(member, self.channel, len(members)) for member in members]
         self.running = asyncio.create_task(self.launch.run())
         await calls.join(self.launch, self.workers[0], Call(self.channel, 0), PATIENCE)
         assert self.workers[0].member.epoch, self.workers[0].refusal
@@ -156,6 +169,7 @@ def play(pipe: Connection, make_host: Callable[[int], Host], numbers: range) -> 
         await host.look_up()
         return time.process_time() - started
 
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     asyncio.run(main())
 
 
