@@ -14,7 +14,7 @@ from shardline.agent.save.blanks import Blanks
 from shardline.agent.save.state import Staging
 from shardline.agent.worker_channel import Call
 from shardline.errors import StagingError
-from shardline.format.records import SaveId
+from shardline.format.records import Attempt, SaveId
 from shardline.limits import ARENAS, KIB
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import KeepStep, RestoreId, StartFrom
@@ -58,7 +58,11 @@ class Conversation:
                 self._allowances.note_dip(worker.member, message.dip)
                 self._allowances.note_staged(worker.member)
                 launch.stage(worker, Staging(worker.channel, message, arena), trouble)
+                self._note_end_of_copy(message.attempt)
                 self._blanks.top_up()
+            case api.Copying(attempt):
+                worker.copying = attempt
+                launch.note_notice(worker)
             case api.Short():
                 self._allowances.note_shortage()
             case api.Alive(taken):
@@ -69,6 +73,7 @@ class Conversation:
             case api.Refused(last, earlier):
                 for outcome in (*earlier, last):
                     launch.saves.refuse(outcome)
+                    self._note_end_of_copy(outcome.attempt)
             case api.Closing():
                 worker.member.is_closing = True
                 launch.report_status(urgently=True)
@@ -150,6 +155,11 @@ class Conversation:
                     call.answer(api.RoomMade(obstacle, self._context.room.bucket_bytes), file)
         except Exception as error:
             call.answer(Failure.of(as_shardline_error(error, "agent")))
+
+    def _note_end_of_copy(self, attempt: Attempt) -> None:
+        if self._worker.copying == attempt:
+            self._worker.copying = None
+            self._launch.note_notice(self._worker)
 
     def _map(self, memory: SharedMemory | None) -> Arena:
         if memory is None:  # the kernel drops a descriptor for which the receiver has no room

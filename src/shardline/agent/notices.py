@@ -12,6 +12,7 @@ from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.worker_channel import Messages
 from shardline.errors import ShardlineError
 from shardline.limits import RETRY_SECONDS
+from shardline.protocol.coordinator_api import OnNotice
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime.tasks import first_of
 
@@ -25,13 +26,37 @@ class Notices:
         self._launches, self._on_change, self._hosts_its_store = launches, on_change, hosts_its_store
         self._held = Counter[HostLaunch]()
         """How many processes wait for each launch."""
+        self._pauses = 0
 
     def __bool__(self) -> bool:
-        return bool(self._held)
+        return bool(self._held or self._pauses)
 
     def covers(self, launch: HostLaunch) -> bool:
         """Whether some process waits until this launch's work is safe."""
         return any(_goes_with(launch, each) for each in self._held)
+
+    async def pause(self, launch: HostLaunch, worker: Worker, end: SharedMemory) -> None:
+        """Keep a worker that has had SIGTERM in its launch, and let it run while the job lacks a whole snapshot."""
+
+        def answer() -> OnNotice:
+            return launch.view.on_notice if launch.view and not (launch.trouble or worker.member.left) else "die"
+
+        def note(is_paused: bool) -> None:
+            worker.is_paused = is_paused
+            launch.note_notice(worker)
+
+        self._pauses += 1
+        try:
+            with contextlib.suppress(OSError), socket.socket(fileno=end.detach()) as sock:
+                note(is_paused=True)
+                await self._until(launch, lambda: answer() != "wait")
+                if answer() == "go on":
+                    log.info("Rank %d of %r goes on until a snapshot is whole", worker.member.rank, launch.id.run)
+                    note(is_paused=False)
+                    sock.send(b".", socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT)
+                    await self._until(launch, lambda: answer() != "go on")
+        finally:
+            self._pauses -= 1
 
     async def hold(self, launch: HostLaunch, messages: Messages) -> None:
         """Return once the worker, which the launch has removed, may die or has died."""
