@@ -65,6 +65,11 @@ class Allowances:
     def taken(self) -> int:
         return sum(each.taken for each in self._writers() if not each.member.left) + self._mirror_bytes()
 
+    @property
+    def skips(self) -> bool:
+        """Whether some rank has been told to skip snapshots."""
+        return any(each.told and not each.told.takes_snapshots for each in self._writers())
+
     def add(self, member: LaunchMember, channel: WorkerChannel) -> None:
         if not member.read_only:
             self._ranks[member.nonce] = _Rank(member, channel)
@@ -207,12 +212,15 @@ class Allowances:
             log.info("With a share of %.0f MiB, this host has %s", share / MIB, footing)
             self.footing = footing
             self._on_change()
+        skipped = self.skips
         for rank in self._writers():
             part = share / ranks if rank.size is None else rank.size
             # Without a snapshot nothing is committed, so the budget of writes stops them only for so long.
             waits = self._room.disk.wear.is_spent and clock.now() < self._last_on_disk + rank.member.commit_every
             bytes_max, takes_snapshots = for_arenas * max(part, 1) / share, footing.is_in_memory or not waits
             self._tell(rank, Allowance(footing, bytes_max, takes_snapshots, ranks))
+        if skipped and not self.skips:
+            self._on_change()
 
     def _choose(self) -> Footing:
         writers = self._writers()

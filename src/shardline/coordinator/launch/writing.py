@@ -58,6 +58,12 @@ class Writing:
                 break
         return kept
 
+    def are_skipped(self, uncommitted: Sequence[LeaderSave]) -> bool:
+        """See `LaunchView.skips_snapshots`. A host says so with its seal, and so before the snapshot has an outcome."""
+        barriers = (each.barrier for each in uncommitted[-1:] if each.outcome != "held" and each.is_sound)
+        uses = (use for each in barriers if each.disk_use & DiskUse.SKIPPING for use in each.disk_uses.items())
+        return any(use & DiskUse.SKIPPING and not self._membership.is_replaced(holder.agent) for holder, use in uses)
+
     def laggards(self, snapshots: Sequence[LeaderSave]) -> dict[str, str]:
         """By name, the hosts whose disks have kept the last snapshot from being held."""
         membership, decided = self._membership, [each for each in snapshots if each.outcome][-1:]

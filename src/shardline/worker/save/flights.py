@@ -93,6 +93,7 @@ class Flights:
 
     def __init__(self, arenas: Arenas) -> None:
         self.has_staged = False
+        self.others_skip_snapshots = False
         self._arenas = arenas
         self._keeps_room_for_saves = False
         """Set once a save has found no arena. Where mirrors are slower than steps, every save would find none."""
@@ -138,6 +139,8 @@ class Flights:
             return f"the save of step {saving.attempt.step} was still in flight."
         if flight.attempt.is_snapshot and not self._takes_snapshots:
             return "the state fits only on the host's disk, and that has had the writes of SHARDLINE_DISK_WRITES."
+        if flight.attempt.is_snapshot and self.others_skip_snapshots:
+            return "some host's state fits only on its disk, and that has had the writes of SHARDLINE_DISK_WRITES."
         if not self.has_room():
             self._keeps_room_for_saves |= not flight.attempt.is_snapshot
             steps = ", ".join(str(each.attempt.step) for each in self._in_arenas())
