@@ -91,6 +91,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [Giving a host back to its service agent](service-agent.md)
 - [Preemption under Slurm, and watching snapshots](preemption-and-watching-snapshots.md)
 - [Outliving the scheduler's notice](outliving-the-notice.md)
+- [A whole snapshot at the notice](a-whole-snapshot-at-notice.md)
 - [A running job's parts on the hosts' disks](parts-on-the-disk.md)
 - [What a restart finds on the hosts' own disks](the-local-disk.md)
 - [What agents of other names leave on a disk](strays.md)
