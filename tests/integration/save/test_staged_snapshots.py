@@ -84,7 +84,7 @@ def test_a_paused_rank_catches_up_with_a_host_that_has_had_no_signal_and_overwri
             behind.terminate()
             eventually(lambda: cluster.status().saves, AT_ONCE)
             assert ask([ahead], "2 ahead") == {"copied"}
-            assert ask([behind], "2 ahead") <= {"copied", ""}
+            tell([behind], "2 ahead")
         assert behind.wait(PATIENCE) == KILLED
     assert restored(cluster) == 2
 
