@@ -9,6 +9,7 @@ from shardline.protocol.messages import Done
 from shardline.protocol.operator_api import Remove, Rewind
 from simulation import history as record
 from simulation.cases.test_kept import call
+from simulation.cases.test_little_memory import slow_uploads
 from simulation.cases.test_outages import change_leader, cut_off, restart, step_of
 from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, start
@@ -259,3 +260,21 @@ def test_notice_with_no_leader_and_no_storage_puts_the_newest_on_the_disks():
         assert await step_of(restart(cluster, history), history, 20) == 3
 
     play(script, shape())
+
+
+def test_a_full_disk_costs_no_snapshot_during_a_long_commit(monkeypatch):
+    """Its partner's disk has the whole snapshot, which the leader therefore keeps once it is replaced."""
+
+    async def script(cluster, history):
+        slow_uploads(monkeypatch, 60)
+        begin_ailment(cluster, "host1", "full")
+        job = start(cluster, history, [*[SNAPSHOT] * 12, FOR_GOOD], commit_every=1)
+        await outcomes(job, 5)
+        begin_ailment(cluster, "host0", "full")
+        assert await outcomes(job, 12) == ["held"] * 12
+        kill_all(cluster, cluster.hosts)
+        monkeypatch.undo()
+        new = start_on(cluster, history, MODEL, cluster.hosts, Program([Action("restore")], 2))
+        assert await step_of(new, history, 30) == 5
+
+    play(script, shape(2))

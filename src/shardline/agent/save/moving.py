@@ -17,13 +17,13 @@ from shardline.agent.save.disk import Disk, DiskCopy
 from shardline.agent.save.folder import HostFolder
 from shardline.agent.save.keeping import Keeper
 from shardline.agent.save.mirror import Mirrors
-from shardline.agent.save.sealed import CopyLostError, InMemory, OnDisk, SealedPart
+from shardline.agent.save.sealed import CopyLostError, InMemory, Lost, OnDisk, SealedPart
 from shardline.agent.save.state import HostSaveState, StateOnHost
-from shardline.format.records import Attempt
+from shardline.format.records import Attempt, SaveOutcome
 from shardline.limits import ARENAS, RETRY_SECONDS
 from shardline.plan.footing import Footing
 from shardline.protocol.agent_api import Yielded
-from shardline.protocol.coordinator_api import DiskUse, LaunchView, SnapshotStatus
+from shardline.protocol.coordinator_api import DiskUse, LaunchView, PartFailure, SnapshotStatus
 from shardline.runtime.quiet import Quiet
 from shardline.runtime.tasks import TaskScope, cancel_all
 
@@ -89,6 +89,9 @@ class Mover:
         for part in (*self._own.values(), *mirrors):
             part.is_chosen |= bool(view and view.writing == part.attempt)
         wanted = [each for each in (*own, *mirrors) if each.is_chosen and self._is_due_if_chosen(each, footing)]
+        if uploaded and not is_leaving:
+            self._give_up_unwritable([*own, *mirrors], statuses, uploaded)
+            own, mirrors = _sealed(own), _sealed(mirrors)
         for parts, room in (own, footing.arenas), (mirrors, footing.mirrors):
             decided = [each for each in parts if statuses[each.attempt].outcome]
             for part in (each for each in decided if each.disk_copy and each.has_memory):
@@ -160,6 +163,22 @@ class Mover:
     def _yield(self, part: HostSaveState) -> None:
         part.is_yielded = True
         part.tell_workers(Yielded(part.attempt))
+
+    def _give_up_unwritable(
+        self, parts: list[HostSaveState], statuses: dict[Attempt, SnapshotStatus], uploaded: Attempt
+    ) -> None:
+        """The leader keeps a replaced snapshot for its copies on other hosts' disks.
+
+        Beside a commit and the newest held snapshot, that would take the last arena of a host whose disk has failed.
+        """
+        held = max((each.sequence for each in statuses.values() if each.outcome == "held"), default=0)
+        for part in (each for each in parts if each.is_unwritable and each.has_memory and not each.disk_copy):
+            if _sequence_of(part) < held and part.attempt != uploaded and part.state is StateOnHost.PACKED:
+                arenas, why = part.arenas, "A later snapshot is held, and its host's disk has not taken this one."
+                part.failure = PartFailure(SaveOutcome(part.attempt, "failed", why), None)
+                part.let_go_of_arenas(Lost(why))
+                self._mirrors.recycle(arenas) if part.is_mirror else self._yield(part)
+                self._report_status(True)
 
     def _leave_memory(self, part: HostSaveState) -> None:
         """An upload goes on from the disk, but what it has already taken from the arenas must stay as it is."""
