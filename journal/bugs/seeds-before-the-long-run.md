@@ -11,10 +11,14 @@ This page traces the three seeds that [were left open](seeds-after-the-disks.md)
 | 1400361 | Each dead reader with a pin wrote its silence to the record every 30 s. Three of them looked like a fight, and hundreds would be a steady load. | One write notes all silent readers of the run. Six of them cost at most 5 writes in two minutes, for 24. | The same |
 | 1420129 | A job restored while its first snapshot still lacked a host, and got the last commit. That snapshot then became whole, and was committed as the takeover's first, though the job had gone back from it. | A snapshot from before a rollback is not owed. | `test_first_commits.py` |
 | 1430227, no servers | One host's disk was full, and its partner's had a whole snapshot, which the leader kept. On the first host that stayed in an arena, so snapshots were skipped during a commit. | During a commit, a host gives up a replaced part or mirror that its disk has refused. | `test_local_disks.py` |
+| 1450243 | A mirror was dropped just as its file had been made, and its agent logged an `AttributeError`. | It looks for the drop first. | `test_little_memory.py` |
+| 1470467, no servers | A leader whose storage was stuck granted a lease after 27 s. An operator had removed that step meanwhile, and the reader raised `DataLossError`. | A reader chooses again unless the record that it reads after the grant has its step. | `test_leases.py` |
 
 For 1420129 the rollback could have waited for the snapshot. But then it would wait for any host that is slow to stage, until the deadline. The mark is in the leader's memory, so a change of leader in that very moment can still give the old result.
 
 For 1430227 I first gave back only the ranks' arenas, and the mirrors then ran out instead. Giving the part up with no commit under way would be wrong, since the leader may be keeping it for one that is about to begin.
+
+After 1470467, `rm` can still take a step whose lease a stuck leader has only in its memory, and that reader then gets `DataLossError` in place of `PinExpiredError`. No seed has shown that.
 
 ## Checks that were wrong
 

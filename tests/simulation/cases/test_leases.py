@@ -5,9 +5,10 @@ import asyncio
 import pytest
 
 from shardline.coordinator.records import rules
-from shardline.coordinator.run.leases import LESSEES
+from shardline.coordinator.run.leases import LESSEES, Leases
 from shardline.errors import PinExpiredError
 from shardline.limits import PIN_SECONDS
+from shardline.protocol.door_api import Leased
 from simulation.programs import Action
 from simulation.serverless.cluster import FAR_HOSTS, READ_ONLY_HOST
 from simulation.serverless.story import tell
@@ -163,4 +164,22 @@ def test_a_job_that_has_ended_leaves_its_leader_until_the_reader_is_done_and_rm_
         await story.until(lambda: not leased_steps(story) and count_saves(story) == 1, 30, "the release")
         await story.remove_run()
 
+    tell(script)
+
+
+def test_a_reader_chooses_again_if_its_step_has_gone_while_a_stuck_leader_granted_the_lease(monkeypatch):
+    async def script(story):
+        async def grant_late(_, request):
+            monkeypatch.undo()
+            await story.until(lambda: story.steps() == [2] and count_saves(story) == 1, 30, "the step's deletion")
+            asked.append(request)
+            return Leased(request.serials)
+
+        start_job(story, first_pause=8, later=0)
+        await asyncio.sleep(5)
+        monkeypatch.setattr(Leases, "grant", grant_late)
+        await story.finish(reader := story.job(Action("restore"), hosts=[READ_ONLY_HOST], read_only=True))
+        assert asked and story.restored(reader) == [2]
+
+    asked = []
     tell(script)

@@ -276,3 +276,21 @@ def test_a_new_agent_gives_the_only_arena_back(keeps_files: bool, is_spent: bool
         assert await outcomes(job, 3) == ["staged" if is_spent else "held"] * 3
 
     play(script, shape_of(ONE_ARENA, keeps_files=keeps_files))
+
+
+def test_a_mirror_that_is_dropped_as_its_file_is_made_only_fails(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        async def create_and_drop(copy: disk.DiskCopy, *arguments: Any) -> None:
+            await create(copy, *arguments)
+            for mirrors in (each.saves.mirrors for each in launches_on(cluster, "host0")):
+                for part in [each for each in mirrors.parts if each.disk_copy is copy]:
+                    monkeypatch.undo()
+                    mirrors.drop(part)
+                    await asyncio.sleep(0.1)
+
+        create = disk.DiskCopy.create
+        monkeypatch.setattr(disk.DiskCopy, "create", create_and_drop)
+        assert (await outcomes(start(cluster, history, snapshots(2)), 2))[-1] == "held"
+        assert any("The partner has dropped this snapshot" in text for _, _, text in cluster.trace)
+
+    play(script, shape_of(MIRRORS_ON_DISK))

@@ -114,7 +114,7 @@ class Mirrors:
             part.disk_copy = copy = DiskCopy(self._room.disk)
             async with self._on_disk(part):
                 await copy.create(self._room.disk.folder, seal.size)
-                part.sealed.content = copy.content
+            part.sealed.content = copy.content
         else:
             if not await self._dropped.until(
                 lambda: len(self._per_snapshot().keys() - {attempt}) < most, _ROOM_SECONDS
