@@ -88,6 +88,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [A stranded snapshot is no longer parked](no-parking.md)
 - [Where a rescue ends](limits-of-a-rescue.md)
 - [`keep` waits for a held snapshot of its step](keep-and-snapshots.md)
+- [A kept step makes way for a job that has been rewound](a-kept-step-makes-way.md)
 - [Giving a host back to its service agent](service-agent.md)
 - [Preemption under Slurm, and watching snapshots](preemption-and-watching-snapshots.md)
 - [Outliving the scheduler's notice](outliving-the-notice.md)

@@ -6,7 +6,7 @@
 
 **Fix.** A follower cannot keep a step that a rewind has gone past.
 
-**What stays.** A step that was kept before the rewind bars that save too, until it is released. A run has one checkpoint for each step, so either the save fails or [the kept one is lost](a-save-replaces-a-kept-step.md).
+**What stays.** A step that was kept before the rewind bars that save too, until it is released. A run has one checkpoint for each step, so either the save fails or [the kept one is lost](a-save-replaces-a-kept-step.md). It has since been cured: [the kept step makes way](../a-kept-step-makes-way.md).
 
 **Test.** `test_a_slow_follower_does_not_bar_a_job_that_has_gone_back` in `tests/integration/hosted/test_kept_steps.py`.
 

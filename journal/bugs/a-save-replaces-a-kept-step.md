@@ -8,4 +8,4 @@
 
 **Test.** `test_a_job_that_has_been_rewound_does_not_replace_a_kept_step` in `tests/integration/hosted/test_kept_steps.py`.
 
-**Cost.** The rewound job's save of that one step fails, and says how to release it.
+**Cost.** The rewound job's save of that one step fails, and says how to release it. That has since been replaced: [the kept step makes way](../a-kept-step-makes-way.md).

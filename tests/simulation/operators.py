@@ -145,7 +145,9 @@ class Operator:
         asked_at = self._cluster.loop.now
         listed = (await self._leader.call(ListCheckpoints(), Checkpoints)).checkpoints
         self._auditor.majorities.check_answer("`ls`", asked_at)
-        self._history.listings += [Listing(each.run, each.step, self._cluster.loop.now) for each in listed]
+        self._history.listings += [
+            Listing(each.run, each.saved_as or each.step, self._cluster.loop.now) for each in listed
+        ]
         return listed
 
     async def _status(self) -> None:

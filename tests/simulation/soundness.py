@@ -49,7 +49,7 @@ class Soundness:
                     yield f'"sound" gives {record.token} step {got and got.step}, and passes over step {other.step}'
             for rewind in self._history.rewinds if got else ():
                 if (rewind.launch, rewind.number) == (by_epoch[record.epoch], pin.number):
-                    rewind.step = got.step
+                    rewind.step = got.saved_step
 
     def _counts(self, checkpoint: Checkpoint, run: Run) -> bool:
         return checkpoint.identity not in self._with_nans and checkpoint.beginning == run.checkpoints[-1].beginning

@@ -178,7 +178,7 @@ class Worker:
             restored = pin
         finally:
             self.protocol.end_restore(restored)
-        return pin.source.step if pin.source else None
+        return pin.checkpoint.saved_step if pin.checkpoint else pin.held and pin.held.step
 
     async def follow(self, state: State, cursor: Cursor) -> Pin:
         """Make one of the restores of `follow`."""

@@ -5,6 +5,7 @@ import pytest
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
 from shardline.format.records import Attempt, Checkpoint, ResumePoint, Run
+from shardline.format.renumbering import free_number
 from unit.test_removal_rules import join, train
 
 
@@ -22,16 +23,19 @@ def save_step_3(run: Run) -> None:
     rules.commit_save(run, "second", Checkpoint(serial, 3, run.writer_epoch, 1, 1, ()), (), intent)
 
 
+def kept(run: Run) -> list[tuple[int, int, int]]:
+    return [(each.step, each.saved_step, each.serial) for each in run.checkpoints if each.step in run.kept_steps]
+
+
 @pytest.mark.parametrize("is_rewind_repeated", [False, True])
 def test_a_step_that_is_kept_after_the_rewind_stays_until_it_is_released(is_rewind_repeated: bool) -> None:
     rules.set_kept(run := rewound(), 3, True)
     if is_rewind_repeated:
         rules.rewind(run, 1, overwrite=False)
-    with pytest.raises(RefusedError, match=r"keep --undo`\.$"):
-        save_step_3(run)
-    assert 3 in rules.live_serials(run)
-    rules.set_kept(run, 3, False)
     save_step_3(run)
+    assert 3 in rules.live_serials(run) and kept(run) == [(-3, 3, 3)]
+    rules.set_kept(run, -3, False)
+    train(run, "third", 4, 5, 6)
     assert 3 not in rules.live_serials(run)
 
 
@@ -39,6 +43,20 @@ def test_a_step_that_has_been_the_latest_again_is_not_released_by_the_next_rewin
     rules.set_kept(run := rewound(), 3, True)
     rules.rewind(run, 3, overwrite=False)
     rules.rewind(run, 1, overwrite=False)
-    with pytest.raises(RefusedError, match="keep --undo"):
-        save_step_3(run)
-    assert run.kept_steps == [3] and 3 in rules.live_serials(run)
+    save_step_3(run)
+    assert 3 in rules.live_serials(run) and kept(run) == [(-3, 3, 3)]
+
+
+def test_one_that_no_rewind_has_gone_past_keeps_its_number() -> None:
+    train(run := Run("run"), "first", 1, 2, 3)
+    rules.set_kept(run, 3, True)
+    with pytest.raises(RefusedError, match=r"keep --undo`\.$"):
+        rules.require_replaceable(run, 3, rules.Intent())
+
+
+@pytest.mark.parametrize(
+    ("step", "taken", "number"),
+    [(3, [], -3), (3, [-3, -4], -5), (0, [], -1), (-3, [], -4), (-(1 << 63), [], -(1 << 62))],
+)
+def test_the_new_number_is_free(step: int, taken: list[int], number: int) -> None:
+    assert free_number(step, [step, *taken]) == number

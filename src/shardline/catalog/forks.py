@@ -11,6 +11,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from shardline.format import renumbering
 from shardline.format.records import Checkpoint, Run
 from shardline.format.run_log import Entry
 from shardline.format.store import Serials
@@ -63,6 +64,7 @@ def merge(ours: Entry, theirs: Entry) -> Entry:
         each for each in run.twins if not they.has_issued(each.serial) or (each.is_whole and each.serial in known)
     ]
     run.twins += [each for each in other.twins if each.is_whole and not we.has_issued(each.serial)]
+    _make_way(run, they, other)
     listed = {each.serial for each in other.checkpoints}
     found = [each for each in other.checkpoints if not we.has_issued(each.serial)]
     stay = [each for each in run.checkpoints if each.serial in listed or not they.has_issued(each.serial)]
@@ -98,6 +100,17 @@ def _with_twins(run: Run, they: Serials, other: Run) -> list[Checkpoint]:
     whole = (each for each in run.twins if each.is_whole)
     twins = {each.original: each.serial for each in whole if is_dead(each.original) and not is_dead(each.serial)}
     return [msgspec.structs.replace(each, serial=twins.get(each.serial, each.serial)) for each in run.checkpoints]
+
+
+def _make_way(run: Run, they: Serials, other: Run) -> None:
+    """A step that they have kept, and that we have saved again unawares, gets another number."""
+    for one, two in (run, other), (other, run):
+        renumbering.follow(one, [(each.identity, each.step) for each in two.checkpoints if each.saved_as is not None])
+    made_anew = {each.step for each in run.checkpoints if not they.has_issued(each.serial)}
+    kept, ours = set(other.kept_steps).difference(other.periodic_steps), {each.serial for each in run.checkpoints}
+    for old in [each for each in other.checkpoints if each.step in kept & made_anew and each.serial not in ours]:
+        taken = {each.step for each in (*run.checkpoints, *other.checkpoints)}
+        renumbering.renumber(other, old, renumbering.free_number(old.step, taken))
 
 
 def _undecided(entry: Entry) -> Ranges:

@@ -29,7 +29,8 @@ def ls(
         reasons = "keep_last" if each.reasons is None else ", ".join(each.reasons) or "until the next commit"
         when = time.strftime("%Y-%m-%d %H:%M:%S", time.gmtime(each.committed_at)) if each.committed_at else "-"
         numbers = str(each.step), when, decimal(each.bytes), str(each.world_size)
-        marks = ", ".join(["NaN"] * (not each.sound) + ["rescued"] * each.rescued)
+        saved_as = [] if each.saved_as is None else [f"saved as {each.saved_as}"]
+        marks = ", ".join(["NaN"] * (not each.sound) + ["rescued"] * each.rescued + saved_as)
         table.add_row(each.run, *numbers, *tolerates, reasons, marks)
     if run is None:  # scripts rely on the keys of this listing
         found = [msgspec.structs.replace(each, committed_at=0) for each in found]

@@ -4,39 +4,59 @@ import contextlib
 
 import pytest
 from harness import eventually, tensor_of
-from open_bugs import beside_a_control, demand
 
 from shardline import Admin, LaunchError, NotSavedError
 from shardline.errors import InvalidInputError, RefusedError
 from shardline.protocol.agent_api import Decided
 
 
-def test_a_job_that_has_been_rewound_does_not_replace_a_kept_step(folder):
+def test_a_job_that_has_been_rewound_goes_on_and_does_not_replace_a_kept_step(folder, caplog):
+    admin = Admin(folder.store)
     with folder.launch("run", 1, hosts=1) as job:
         job.commit(1)
         job.commit(2)
-    Admin(folder.store).keep("run", 2)
-    Admin(folder.store).rewind("run", 1)
+    admin.keep("run", 2)
+    admin.rewind("run", 1)
     with folder.launch("run", 1, hosts=1) as job:
+        (ckpt,), state = job.ranks, {"w": tensor_of(0)}
         assert job.restore_tensor(tensor_of(1))[0] == 1
-        outcome = job.save_tensor(2, tensor_of(99))
-        assert outcome.status == "failed" and "keep --undo" in outcome.reason
+        ckpt.commit(2, {"w": tensor_of(99)})
+        assert "is step -2 now, and is still kept" in caplog.text
+        assert ckpt.restore(state, 2) == 2 and (state["w"] == tensor_of(99)).all()
+        assert "What had been kept under that number is step -2" in caplog.text
+        assert ckpt.snapshot(3, state).wait().status == "held" and ckpt.describe(-2).step == -2
+        assert ckpt.restore(state) == 2 and (state["w"] == tensor_of(2)).all()
+        for step in 3, 4, 5, 6:
+            job.commit(step)
+    listed = [(each.step, each.saved_as, each.kept) for each in admin.checkpoints("run")]
+    assert listed == [(-2, 2, True), *((step, None, False) for step in (4, 5, 6))]
+    assert not admin.verify("run", -2).damaged
+    with folder.launch("branch", 1, hosts=1, start_from=("run", -2)) as job:
+        assert job.restore_tensor(tensor_of(2))[0] == 2
         job.commit(3)
-    folder.assert_restores("run", 2, named=True)
-
-
-@beside_a_control("kept", 1, 2, reason="A run has only one checkpoint of a step, and a kept one is not replaced.")
-def test_such_a_job_gets_past_that_step(folder, kept):
+    admin.rewind("run", -2)
     with folder.launch("run", 1, hosts=1) as job:
+        assert job.restore_tensor(tensor_of(2))[0] == 2
+        job.commit(3)
+    admin.keep("run", -2, undo=True)
+    assert [each.step for each in admin.remove("run", [-2])] == [-2]
+
+
+@pytest.mark.parametrize("has_it", [True, False])
+def test_an_archive_gets_both(folder, tmp_path, has_it):
+    admin, archive = Admin(folder.store), str(tmp_path / "archive")
+    with folder.launch("run", 1, hosts=1, archive=archive if has_it else None) as job:
         job.commit(1)
         job.commit(2)
-    Admin(folder.store).keep("run", kept)
-    Admin(folder.store).rewind("run", 1)
-    with contextlib.suppress(NotSavedError), folder.launch("run", 1, hosts=1) as job:
+        job.ranks[0].keep(2)
+    kept = admin.find("run", 2).identity
+    admin.rewind("run", 1)
+    with folder.launch("run", 1, hosts=1, archive=archive) as job:
         assert job.restore_tensor(tensor_of(1))[0] == 1
-        for step in 2, 3:
-            job.ranks[0].commit(step, {"w": tensor_of(99)})
-    demand(3 in folder.steps("run"), "the job has died at the kept step")
+        job.ranks[0].commit(2, {"w": tensor_of(99)})
+    there = Admin(archive)
+    assert there.find("run").identity == admin.find("run", 2).identity != kept == there.find("run", -2).identity
+    assert [(each.step, each.saved_as) for each in there.checkpoints("run") if each.kept] == [(-2, 2)]
 
 
 def test_a_save_that_has_not_committed_does_not_keep_the_try_before_a_rewind(folder):

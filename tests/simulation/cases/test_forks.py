@@ -244,3 +244,28 @@ def test_a_twin_is_made_once_however_slowly_and_goes_with_the_keep(monkeypatch):
         await asyncio.sleep(10)
 
     tell(script, monkeypatch)
+
+
+@pytest.mark.parametrize("is_hidden", ["the keep", "the new save"])
+def test_a_kept_step_and_a_new_save_of_it_both_stay(is_hidden, monkeypatch):
+    async def script(mounts):
+        again = Action("rewind", step=1), *saves(1)
+        await mounts.finish(mounts.job("host0", Action("restore"), *saves(2)))
+        if is_hidden == "the keep":
+            mounts.freeze("host1")
+        await mounts.keep("host0", 2)
+        mounts.freeze("host1")
+        if is_hidden == "the new save":
+            await mounts.finish(new := mounts.job("host0", *again))
+        mounts.lose("host0")
+        await mounts.finish(
+            restart := mounts.job("host1", *(again if is_hidden == "the keep" else [Action("restore")]))
+        )
+        await asyncio.sleep(100)
+        mounts.stale.clear()
+        assert (await mounts.restore(2)).launch is (restart if is_hidden == "the keep" else new).launch
+        run = await mounts.run()
+        assert run.kept_steps == [-2] and run.checkpoints[-1].step == 2
+        assert {each.serial for each in run.checkpoints if each.saved_as == 2} & mounts.saves()
+
+    tell(script, monkeypatch)

@@ -128,9 +128,30 @@ def test_a_restart_that_gives_it_up_still_waits_for_the_commit_of_an_earlier_one
 
 def test_flush_fails_and_says_why() -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        await go_back_and_hold_step_3(cluster, history, 100)
+        await go_back_and_hold_step_3(cluster, history, 100, "restore older")
         await keep_despite_a_snapshot(cluster, 3)
         error = await asyncio.wait_for(flush(cluster), 20)
         assert isinstance(error, NotSavedError) and "kept step 3" in str(error)
+
+    play(script, SHAPE)
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_after_a_rewind_the_snapshot_is_held_and_the_kept_step_makes_way(changes_leader: bool) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        again = [Action("rewind", 5, step=1), Action("snapshot"), Action("snapshot"), FOR_GOOD]
+        job = Job(
+            cluster, history, MODEL, Program([*[Action("save")] * 3, *again], 2, keep_last=5, uses_all_hosts=True)
+        )
+        await outcomes(job, 3)
+        await call(cluster, Keep(MODEL.run, 3, True), Done)
+        assert (await outcomes(job, 5))[-1] == "held"
+        if changes_leader:
+            change_leader(cluster)
+        job.kill()
+        assert await step_of(restart(cluster, history), history, 30) == 3
+        assert history.restores[-1].version is history.version(job.launch, 1, 3)
+        listed = (await call(cluster, ListCheckpoints(), Checkpoints)).checkpoints
+        assert [(each.step, each.saved_as) for each in listed if each.kept] == [(-3, 3)]
 
     play(script, SHAPE)

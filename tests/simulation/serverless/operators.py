@@ -71,7 +71,9 @@ class BucketOperator(Operator):
     async def _ls(self):
         asked = {name: run.checkpoints for name, run in self._auditor.runs.items()}
         listed = await self._leader.checkpoints(None)
-        self._history.listings += [Listing(each.run, each.step, self._cluster.loop.now) for each in listed]
+        self._history.listings += [
+            Listing(each.run, each.saved_as or each.step, self._cluster.loop.now) for each in listed
+        ]
         for name, checkpoints in asked.items():
             throughout = {each.step for each in checkpoints if each in self._auditor.runs[name].checkpoints}
             if missing := throughout - {each.step for each in listed if each.run == name}:

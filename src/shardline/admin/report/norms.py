@@ -175,7 +175,7 @@ def _of_one_history(columns: list[_Column]) -> list[_Column]:
     """The latest comes first. What a rewind has gone past stays only until the run commits again."""
     own, bound = [], inf
     has_gone_on = all(each.checkpoint.number <= columns[0].checkpoint.number for each in columns)
-    for column in columns:
+    for column in (each for each in columns if each.checkpoint.saved_as is None or each is columns[0]):
         checkpoint = column.checkpoint
         if checkpoint.beginning == columns[0].checkpoint.beginning and checkpoint.step < bound:
             own.append(column)

@@ -128,8 +128,8 @@ class Ledger:
         """The newest snapshot's sequence, if its commit has failed and will fail until an operator acts. Else 0."""
         if not (self.commit_failure and (uncommitted := self.uncommitted_snapshots())):
             return 0
-        is_protected = rules.is_protected(self.run, uncommitted[-1].attempt.step)
-        return uncommitted[-1].sequence if is_protected and not self._membership.may_overwrite() else 0
+        is_barred = rules.bars_saves(self.run, uncommitted[-1].attempt.step)
+        return uncommitted[-1].sequence if is_barred and not self._membership.may_overwrite() else 0
 
     def unawaited_sequence(self, now: float) -> int:
         """The newest snapshot's sequence, if agents that must stop should not wait for it or for older ones. Else 0."""

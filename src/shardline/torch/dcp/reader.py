@@ -172,7 +172,7 @@ class StorageReader(dcp.StorageReader):
             with checkpointer.pin(self._asked_step) as pinned:  # it counts as a restore only if nothing raises
                 if pinned is None:
                     raise NotFoundError(f"Run {self._run!r} has no checkpoint any more.")
-                if (pinned.step, pinned.committed_at) != (self._planned_by.step, self._planned_by.committed_at):
+                if (pinned.listed_step, pinned.committed_at) != (self._planned_by.step, self._planned_by.committed_at):
                     self._refuse_unplanned({*pinned.tensors, *pinned.values}, pinned.step, planner, branches)
                 own = pinned.saved(pinned.contents(rename=self._rename), state).own_values if values else {}
                 targets = [data for *_, data in tensors]

@@ -61,7 +61,7 @@ class Chooser:
             self._link.locked(self._link.protocol.end_description)
             raise
         self._described = _Described(
-            pinned.step if pinned else None, pin, is_held=pin.held is not None, is_sound=step == "sound"
+            pinned.listed_step if pinned else None, pin, is_held=pin.held is not None, is_sound=step == "sound"
         )
         return description
 

@@ -117,7 +117,7 @@ class Pinned:
             ask = partial(api.AskFigures, serial=self.pin.checkpoint.serial)
             packed = self._link.ask_for(ask, api.PackedFigures, self._timeout).figures
         figures = FiguresByName(self.listed, packed)
-        return Description(self.step, self.world_size, tensors, values, self.is_sound, figures)
+        return Description(self.listed_step, self.world_size, tensors, values, self.is_sound, figures)
 
     def contents(self, **options: Unpack[RestoreOptions]) -> Contents:
         if options.get("rename") is not None:
@@ -330,7 +330,9 @@ class Pinned:
         source = pin.source
         assert source
         self.pin = pin
-        self.step: int = source.step
+        self.listed_step: int = source.step
+        self.step: int = pin.checkpoint.saved_step if pin.checkpoint else source.step
+        """What a job resumes from. It differs only for a kept step that has made way for a new save."""
         self.world_size: int = source.world_size
         self.serial = source.serial
         self.report = RestoreReport(self.step)

@@ -20,7 +20,14 @@ from shardline.coordinator.records.rules.branching import (
     set_parent,
 )
 from shardline.coordinator.records.rules.following import awaited_by, next_held, stop_following
-from shardline.coordinator.records.rules.keeping import drop_needless_twins, is_protected, require_may_keep, set_kept
+from shardline.coordinator.records.rules.keeping import (
+    bars_saves,
+    drop_needless_twins,
+    is_protected,
+    refusal_of_kept,
+    require_may_keep,
+    set_kept,
+)
 from shardline.coordinator.records.rules.launches import (
     begin_launch,
     complete_launch,
@@ -98,6 +105,7 @@ __all__ = [
     "adoptable_snapshots",
     "amend_pin",
     "awaited_by",
+    "bars_saves",
     "begin_branch",
     "begin_launch",
     "begin_plan",
@@ -138,6 +146,7 @@ __all__ = [
     "pin_anew",
     "pin_restore",
     "readable",
+    "refusal_of_kept",
     "release_all_pins",
     "release_pins",
     "remove_checkpoints",
