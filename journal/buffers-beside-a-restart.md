@@ -40,3 +40,37 @@ Each is one run on four cores of an overloaded machine.
 
 A third left room for one piece, so the link stood idle between pieces, and the rescue took about 23 s where the link allows 15. So they may take half.
 The first rule alone is what `test_a_rescue_leaves_the_memory_of_dead_workers_to_their_restart` tests, on a folder. Without it the group keeps 620 MiB after the rescue, where the restart leaves 490.
+
+A server that answers a part early, and then neither reads nor closes, makes obstore keep that buffer after its call has ended. A mock server showed that. With room for one piece, all later uploads would have waited for ever, so such a buffer no longer counts.
+
+## Two agents under one limit
+
+`--rows kills --ways one-limit --megabytes 268 --store folder`, with one job for each figure of free shares. The changes add up.
+
+| Change | Killed | Failed | Ended |
+|---|---|---|---|
+| The rules above, but for the scratch | 1.2 | | 1.25 |
+| The scratch goes back | 1.2, 1.18 | 1.22 | |
+| Lanes leave the reserve, the mirrors' pool follows the memory, and misplaced arenas go to the disk | 1.2 | | 1.18, 1.22 |
+| A first arena leaves room for buffers, and the footing stays down | | | 1.2, 1.25, 1.3 |
+
+I had expected buffers to be at fault, and they were the lesser part. The kernel's report had the agents at 45 MiB each beyond their start, and 21 MiB of its own, where the arenas had left 102.
+
+- The allowance of the join was out of date, since the memory had gone after it. A rank's own check left only the reserve. Now that allowance also names the buffers, and a rank that cannot leave them asks the agent. Later allowances do not name them, since the agent may have taken those buffers by then.
+- Both agents saw the shortage and chose the disk, but the first arenas stayed until a later snapshot was held. They are now written and yielded.
+- Once those had gone, both agents found room, rose to arenas in memory, and took it twice. That was the third row's kill. A host whose first arenas did not fit now stays on the disk.
+- **The job that failed had no kill.** Its `commit` had waited for the third arena, the footing then changed to two, and the save was skipped. The room that it has waited for is now kept for it. This may be what ended [two earlier jobs that left no log](timing-the-tenant-and-the-leader.md#the-tenant).
+
+An agent still cannot count the others under its limit, so nothing guarantees room for all their buffers.
+
+## What is left
+
+`--rows kills --megabytes 600 --store folder --free 0.2 1.05 2.3 --ways snapshot growth` ran with the first rules alone. No job with plain snapshots was killed, and two of three with a growing trainer were.
+
+- With 0.2 shares the trainer leaves 57 MiB, which is less than one lane from the disk to a folder takes.
+- With 2.3 the footing fell to one arena in time. But both arenas had snapshots that waited for an overloaded disk. Only giving one of them up would free it, and that is not built.
+
+## The restart after an eviction
+
+The `evicted` row [once took 77 s](the-local-disk.md#measurements), and we suspected a wait for hosts that had stopped with all committed. With the same options it took 15.2 s, with no step redone, where the target is about 22.
+The notice came before step 4 was held, so step 3 was committed first. The two commits ended 12.7 and 25.5 s after the notice, just as the pods did. If the second loses that race, the hosts die with a snapshot that is not committed, and a restart owes them their minute. So nothing was changed.

@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 
 from shardline.format.records import Attempt, SaveOutcome
+from shardline.plan.footing import Footing
 from shardline.protocol import agent_api as api
 from shardline.protocol.coordinator_api import LaunchId, LaunchMember, SnapshotOutcome, SnapshotStatus
 from shardline.worker.link.protocol import WorkerProtocol
@@ -72,3 +73,12 @@ def test_the_arena_that_is_kept_for_saves_does_not_stop_snapshots_whose_mirrors_
     assert rank.begin(4) is None
     rank.release(2)
     assert rank.begin(5, is_snapshot=True) == rank.slots[2]
+
+
+def test_a_commit_that_has_waited_for_an_arena_gets_it_though_the_footing_falls() -> None:
+    rank = Rank(["held", None])
+    assert rank.protocol.flights.keep_room()
+    rank.protocol.flights.allow(api.Allowance(Footing(2, 0), 0))
+    assert rank.begin(3) is not None
+    rank.protocol.hear(api.Decided(SaveOutcome(Attempt(3, 0), "failed")), 0)
+    assert not rank.protocol.flights.keep_room()

@@ -3,14 +3,20 @@
 import asyncio
 import contextlib
 import math
+from unittest import mock
 
 import pytest
 
 from shardline.agent.save import memory as agents_memory
+from shardline.agent.save.allowances import Allowances
+from shardline.errors import StagingError
 from shardline.limits import MIB
 from shardline.objects import spares
 from shardline.objects.interface import PIECE_BYTES_MAX
+from shardline.protocol.coordinator_api import LaunchMember
 from shardline.runtime import buffers, memory
+from shardline.worker.copy_thread import CopyThread
+from shardline.worker.save import arenas
 
 
 def test_what_dead_workers_and_a_dip_have_freed_is_not_spare(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -51,7 +57,7 @@ def test_pieces_that_a_cancelled_upload_still_sends_count_against_the_next(monke
     asyncio.run(run())
 
 
-@pytest.mark.parametrize(("spare", "count"), [(0, 1), (20, 2), (1000, 8)])
+@pytest.mark.parametrize(("spare", "count"), [(0, 1), (84, 2), (1000, 8)])
 def test_a_pool_beside_workers_is_as_wide_as_fits(spare: int, count: int, monkeypatch: pytest.MonkeyPatch) -> None:
     async def run() -> None:
         pool = buffers.Buffers(8, MIB, is_beside_workers=True)
@@ -63,4 +69,39 @@ def test_a_pool_beside_workers_is_as_wide_as_fits(spare: int, count: int, monkey
 
     monkeypatch.setattr(memory, "available_bytes", lambda: 1 << 40)
     monkeypatch.setattr(memory, "_left_by_workers", [lambda: spare * MIB])
+    asyncio.run(run())
+
+
+def joined(free: list[int]) -> tuple[Allowances, LaunchMember, mock.Mock]:
+    """A launch of one rank. The room finds `free[0]` for it, and a large disk."""
+    room = mock.Mock(buffer_bytes=56 * MIB, memory_for=lambda *_: free[0], budget_left=lambda: math.inf)
+    room.configure_mock(make=mock.AsyncMock(return_value=""), bytes_taken=int)
+    room.disk.configure_mock(nameless_file=mock.AsyncMock(return_value=(None, 1 << 40)), **{"wear.is_spent": False})
+    allowances, member = Allowances(room, int, lambda: None), LaunchMember(1, 0, 1, False, epoch=1)
+    allowances.add(member, channel := mock.Mock())
+    allowances.note_joined(member)
+    return allowances, member, channel
+
+
+def test_a_first_arena_leaves_the_buffers_room_if_memory_has_gone_since_the_join(monkeypatch) -> None:
+    async def join() -> None:
+        files.allowance = joined([1 << 40])[2].send.call_args.args[0]
+
+    files = arenas.ArenaFiles()
+    asyncio.run(join())
+    monkeypatch.setattr(arenas, "available_bytes", lambda: (256 + 100) * MIB)
+    with pytest.raises(StagingError, match="needs 256 MiB"):
+        arenas.ArenaSlot(0, CopyThread(), files).prepare(256 * MIB, None)
+
+
+def test_a_host_whose_first_arenas_did_not_fit_stays_on_the_disk() -> None:
+    async def run() -> None:
+        allowances, member, _ = joined(free := [200 * MIB])
+        allowances.note_taken(member, 256 * MIB)
+        while not allowances.is_settled({0: 256 * MIB}, is_snapshot=True):
+            await asyncio.sleep(0)
+        free[0] = 500 * MIB  # Another agent under the same limit has let go of its arenas too, and sees as much.
+        await allowances.grant(member, 256 * MIB)
+        assert not allowances.footing.is_in_memory
+
     asyncio.run(run())

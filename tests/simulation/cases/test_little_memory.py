@@ -4,10 +4,11 @@ import asyncio
 import errno
 from dataclasses import replace
 from typing import Any
+from unittest import mock
 
 import pytest
 
-from shardline.agent.save import disk, files
+from shardline.agent.save import disk, files, memory
 from shardline.agent.save.folder import PartFolder
 from shardline.agent.save.sealed import SealedPart
 from shardline.agent.save.upload import Uploader
@@ -92,6 +93,22 @@ def test_snapshots_go_on_during_a_commit_of_minutes(footing: Footing, monkeypatc
         assert job.outcomes == ["held"] * 45 and [each.attempt.step for each in history.commits] == [1]
 
     play(script, shape_of(footing))
+
+
+def test_a_held_snapshot_leaves_the_memory_when_the_footing_falls_to_the_disk() -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        job = start(cluster, history, snapshots(2))
+        assert await outcomes(job, 2) == ["held"] * 2 and arenas_on(cluster, "host0")
+        cluster.footings["host0"] = Footing(3, 0, has_disk=True, is_in_memory=False)
+        await asyncio.sleep(1)
+        with mock.patch.object(memory, "margin", return_value=-1):
+            await asyncio.sleep(5)
+        assert not arenas_on(cluster, "host0") and arenas_on(cluster, "host1")
+        job.kill()
+        cluster.power_off("host1")
+        assert await step_of(restart(cluster, history), history, 30) == 2
+
+    play(script, shape_of(MIRRORS_ON_DISK))
 
 
 def test_with_the_budget_spent_snapshots_are_staged_and_a_crash_redoes_one_step() -> None:

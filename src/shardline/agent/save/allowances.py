@@ -89,7 +89,8 @@ class Allowances:
         """Until the share is known, the ranks get equal parts of what is free."""
         if (rank := self._ranks.get(member.nonce)) and not rank.told:
             ranks = max(len(self._writers()), 1)
-            self._tell(rank, Allowance(self.footing, self._measure_for_joining() / ranks, ranks=ranks))
+            bytes_max, buffer_bytes = self._measure_for_joining() / ranks, self._room.buffer_bytes
+            self._tell(rank, Allowance(self.footing, bytes_max, ranks=ranks, buffer_bytes=buffer_bytes))
 
     def _measure_for_joining(self) -> float:
         """A host's ranks are admitted in one pass of the loop, and each would wait for the looks of all before it."""
@@ -198,6 +199,8 @@ class Allowances:
     def _settle(self) -> bool:
         self._making_room, self._measured_for = None, self._circumstances()
         self._private_bytes = private_bytes()
+        if self.taken and not self._choose().is_in_memory and self._choose().arenas:
+            self._ceiling = min(self._ceiling, self._memory)  # Once its arenas have gone, it would take new ones.
         self._decide()
         return True
 

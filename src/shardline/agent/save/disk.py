@@ -47,7 +47,7 @@ class Disk:
         self.wear = Wear(folder)
         self.drive_bytes = 0
         """The size of the drive on which a nameless file was last made."""
-        self.buffers = Buffers(_WRITES_AT_ONCE // 2, DISK_PIECE_BYTES)
+        self.buffers = Buffers(_WRITES_AT_ONCE // 2, DISK_PIECE_BYTES, is_beside_workers=True)
         """For mirrors, on their way from a link to the disk."""
         self._unawaited: set[asyncio.Future[None]] = set()
         self._overdue: asyncio.Future[Any] | None = None

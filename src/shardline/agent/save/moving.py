@@ -99,6 +99,7 @@ class Mover:
                     self._leave_memory(part)
             if _fill(decided, room):
                 wanted += self._make_room(decided, statuses, uploaded, wanted, footing)
+        wanted += self._clear_memory([each for each in own if statuses[each.attempt].outcome], footing)
         if is_leaving and not self.is_newest_written():  # nothing else may take the disk's time
             wanted = [each for each in own if each is self._newest()]
             for other in (each for each in (*own, *mirrors) if each.writing and each not in wanted):
@@ -159,6 +160,15 @@ class Mover:
             return []
         may_write = footing.has_disk and footing.is_in_memory and not self._disk.wear.is_spent
         return [each for each in in_memory if may_write and each.attempt == in_memory[0].attempt]
+
+    def _clear_memory(self, decided: list[HostSaveState], footing: Footing) -> list[HostSaveState]:
+        """On a host whose arenas belong on the disk, older ones in memory go once written. Return those to write."""
+        if footing.is_in_memory:
+            return []
+        misplaced = [each for each in decided if each.takes_memory and each.has_memory and not each.is_yielded]
+        for part in (each for each in misplaced if each.disk_copy):
+            self._leave_memory(part)
+        return misplaced if footing.has_disk and not self._disk.wear.is_spent else []
 
     def _yield(self, part: HostSaveState) -> None:
         part.is_yielded = True

@@ -11,7 +11,7 @@ from collections import deque
 import numpy as np
 
 from shardline.errors import StagingError
-from shardline.limits import ARENAS, MIB
+from shardline.limits import ARENAS, MIB, SECTION_BYTES
 from shardline.plan.footing import Footing
 from shardline.protocol.agent_api import Allowance, BlankFile, SignOfLife
 from shardline.rpc.host_channel import Arena, SharedMemory
@@ -283,7 +283,8 @@ def _allocate(size: int, rank: int, files: ArenaFiles, file: SharedMemory | None
 def _require_room(size: int, touched: int, rank: int, files: ArenaFiles) -> float:
     """Return the available bytes. The kernel would grant any size, and kill a process once the pages were touched."""
     available = files.available()
-    if size > (room := touched + available - RESERVE_BYTES - size * _PAGE_TABLES):
+    buffers = min(files.allowance.buffer_bytes, max(size * files.allowance.ranks - SECTION_BYTES, 0))
+    if size > (room := touched + available - RESERVE_BYTES - buffers - size * _PAGE_TABLES):
         raise StagingError(
             f"{_describe_need(size, rank)}, and only {max(room, 0) / MIB:,.0f} MiB of memory are available to it. "
             "Give the job more memory, declare its replicas, or name a disk with room in SHARDLINE_SPILL_DIR."

@@ -102,7 +102,12 @@ class Flights:
         """The steps of the commits that are still in their slots, by slot and oldest first."""
         self._successor: Successor | None = None
         self._takes_no_more = False
-        self._arenas_max, self._takes_snapshots = ARENAS, True
+        self._arenas_allowed, self._takes_snapshots = ARENAS, True
+        self._arenas_promised = 0
+
+    @property
+    def _arenas_max(self) -> int:
+        return max(self._arenas_allowed, self._arenas_promised)
 
     def all(self) -> list[Flight]:
         return self._flights
@@ -112,7 +117,7 @@ class Flights:
 
     def allow(self, allowance: Allowance) -> None:
         self._arenas.allow(allowance)
-        self._arenas_max, self._takes_snapshots = allowance.footing.arenas, allowance.takes_snapshots
+        self._arenas_allowed, self._takes_snapshots = allowance.footing.arenas, allowance.takes_snapshots
         self._shed(self._arenas_max)
 
     def undecided(self) -> list[Flight]:
@@ -132,8 +137,18 @@ class Flights:
     def has_room(self) -> bool:
         return len(self._in_arenas()) - len(self._yielded()) < self._arenas_max
 
+    def keep_room(self) -> bool:
+        """Return whether there is room. The next flight then has it, even if the footing falls meanwhile."""
+        if has_room := self.has_room():
+            self._arenas_promised = self._arenas_max
+        return has_room
+
     def add(self, flight: Flight) -> str:
         """Give the flight an arena's slot and return "", or return why it must be skipped."""
+        why_not, self._arenas_promised = self._place(flight), 0
+        return why_not
+
+    def _place(self, flight: Flight) -> str:
         saving = next((each for each in self._flights if not each.attempt.is_snapshot), None)
         if saving and not flight.attempt.is_snapshot:
             return f"the save of step {saving.attempt.step} was still in flight."
