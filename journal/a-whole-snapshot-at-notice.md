@@ -41,6 +41,8 @@ The handler hands its agent a socket and waits on it. The worker stays a member,
 
 It has two prices. If only some of torchrun's pods get the signal, their workers now wait for the commit, where torchrun alone did. And if the snapshot is gone and the next is far off, the job runs for 25 s in vain, which an elastic restart waits for.
 
+An agent that has been told to stop skipped every new snapshot, also the one that had just overwritten the last. It now takes that one. It does not wait for a copy that is under way, which its worker then gives to the next agent.
+
 ## Hosts that skip
 
 A host whose arenas are on its disk skips snapshots while its budget of writes is spent. Hosts with one arena still copied, and destroyed the last whole snapshot for one that could never be.

@@ -311,3 +311,17 @@ def test_a_mirror_that_is_dropped_as_its_file_is_made_only_fails(monkeypatch: py
         assert any("The partner has dropped this snapshot" in text for _, _, text in cluster.trace)
 
     play(script, shape_of(MIRRORS_ON_DISK))
+
+
+@pytest.mark.parametrize("stopping", [["host1"], ["host0", "host1", "host2"]], ids=["one agent", "all"])
+def test_a_stopping_agent_takes_the_snapshot_that_has_overwritten_the_last(stopping: list[str], monkeypatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        slow_uploads(monkeypatch, 3)
+        await outcomes(job := start(cluster, history, snapshots(3)), 2)
+        for host in stopping:
+            cluster.stop_agent(host)
+        assert await outcomes(job, 3) == ["staged"] * 3
+        job.kill()
+        assert await step_of(restart(cluster, history), history, 30) == 3
+
+    play(script, shape_of(Footing(1, 0)))
