@@ -41,7 +41,7 @@ The handler hands its agent a socket and waits on it. The worker stays a member,
 
 It has two prices. If only some of torchrun's pods get the signal, their workers now wait for the commit, where torchrun alone did. And if the snapshot is gone and the next is far off, the job runs for 25 s in vain, which an elastic restart waits for.
 
-An agent that has been told to stop skipped every new snapshot, also the one that had just overwritten the last. It now takes that one. It does not wait for a copy that is under way, which its worker then gives to the next agent.
+An agent that has been told to stop skipped every new snapshot, also the one that had just overwritten the last. It now takes that one, unless an older one is being committed, which a restart then gets. It does not wait for a copy that is under way, which its worker then gives to the next agent.
 
 ## Hosts that skip
 
