@@ -13,10 +13,11 @@ This page traces the three seeds that [were left open](seeds-after-the-disks.md)
 | 1430227, no servers | One host's disk was full, and its partner's had a whole snapshot, which the leader kept. On the first host that stayed in an arena, so snapshots were skipped during a commit. | During a commit, a host gives up a replaced part or mirror that its disk has refused. | `test_local_disks.py` |
 | 1450243 | A mirror was dropped just as its file had been made, and its agent logged an `AttributeError`. | It looks for the drop first. | `test_little_memory.py` |
 | 1470467, no servers | A leader whose storage was stuck granted a lease after 27 s. An operator had removed that step meanwhile, and the reader raised `DataLossError`. | A reader chooses again unless the record that it reads after the grant has its step. | `test_leases.py` |
+| 1480645 | As in 1430227, but a host with two arenas skipped with no commit under way. | Such a host gives the part up at once, unless a commit has failed. | `test_local_disks.py` |
 
 For 1420129 the rollback could have waited for the snapshot. But then it would wait for any host that is slow to stage, until the deadline. The mark is in the leader's memory, so a change of leader in that very moment can still give the old result.
 
-For 1430227 I first gave back only the ranks' arenas, and the mirrors then ran out instead. Giving the part up with no commit under way would be wrong, since the leader may be keeping it for one that is about to begin.
+For 1430227 I first gave back only the ranks' arenas, and the mirrors then ran out instead. With no commit under way, the leader may be keeping the part for one that is about to begin. So only hosts with few arenas give it up then. If both its holders do, that commit fails, and the hosts keep their parts for the next try.
 
 After 1470467, `rm` can still take a step whose lease a stuck leader has only in its memory, and that reader then gets `DataLossError` in place of `PinExpiredError`. No seed has shown that.
 
@@ -45,10 +46,20 @@ Of the skips in 40 seeds that had used the excuse, one needed the second clause 
 
 ## The runs
 
-Each fifth seed also ran with no servers. "With snapshots" means every third seed, which are those that take snapshots. All runs were stopped before their end, to go on with newer code.
+Each fifth seed also ran with no servers. "With snapshots" means every third seed, which are those that take snapshots. All runs but those with no servers alone were stopped before their end, to go on with newer code. The counts include the seeds with no servers.
 
 | Source | First seed | Seeds run | Failed |
 |---|---|--:|---|
 | 7ec750e9 | 1400000 | 813 | 1400200, 1400361 |
-| With the first three fixes | 1410000 | 557 | None |
-| The same, with snapshots | 1420000 | 428 | 1420129, 1420663, and 1420786 on the check that was too narrow |
+| With the first three fixes | 1410000 | 559 | None |
+| The same, with snapshots | 1420000 | 430 | 1420129, 1420663, and 1420786 on the check that was too narrow |
+| With the fix for 1420129, with snapshots | 1430002 | 242 | 1430227 |
+| The same, all seeds | 1440000 | 156 | None |
+| With the fix for 1430227, with snapshots | 1450000 | 320 | 1450243 |
+| The same, all seeds | 1460000 | 224 | None |
+| The same, only no servers, with local disks | 1470001 | 110 | 1470467 |
+| 8436eeb0, with snapshots | 1480000 | 339 | 1480645 |
+| 8436eeb0 | 1490000 | 210 | None |
+| 8436eeb0, only no servers, with snapshots | 1500001 and 1510001 | 270 | None |
+
+That is 9 failures in about 3,670 seeds, each for another cause but the two of the full disk. So 10,000 fresh seeds will most likely still find some.

@@ -15,6 +15,7 @@ from simulation.cases.test_serving import heal
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes, start
 from simulation.cluster import Shape
 from simulation.faults import set_read_only
+from simulation.footings import TWO_OF_EACH
 from simulation.local_disks import (
     AILMENTS,
     ENDS,
@@ -278,3 +279,15 @@ def test_a_full_disk_costs_no_snapshot_during_a_long_commit(monkeypatch):
         assert await step_of(new, history, 30) == 5
 
     play(script, shape(2))
+
+
+def test_nor_does_it_with_two_arenas_and_no_commit():
+    async def script(cluster, history):
+        begin_ailment(cluster, "host1", "full")
+        await outcomes(job := start(cluster, history, [*[SNAPSHOT] * 8, FOR_GOOD]), 3)
+        await asyncio.sleep(0.5)
+        begin_ailment(cluster, "host0", "full")
+        assert await outcomes(job, 8) == ["held"] * 8
+        assert complete_steps(cluster, job, cluster.hosts) == {3}
+
+    play(script, shape(2, footings=(TWO_OF_EACH,) * 2))

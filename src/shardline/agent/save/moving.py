@@ -89,7 +89,9 @@ class Mover:
         for part in (*self._own.values(), *mirrors):
             part.is_chosen |= bool(view and view.writing == part.attempt)
         wanted = [each for each in (*own, *mirrors) if each.is_chosen and self._is_due_if_chosen(each, footing)]
-        if uploaded and not is_leaving:
+        # With no upload, the leader may keep one for a commit that is about to begin. That must not fail twice.
+        is_crowded = uploaded or (footing.arenas < ARENAS and view and not view.commit_failure)
+        if is_crowded and not is_leaving:
             self._give_up_unwritable([*own, *mirrors], statuses, uploaded)
             own, mirrors = _sealed(own), _sealed(mirrors)
         for parts, room in (own, footing.arenas), (mirrors, footing.mirrors):
@@ -175,11 +177,11 @@ class Mover:
         part.tell_workers(Yielded(part.attempt))
 
     def _give_up_unwritable(
-        self, parts: list[HostSaveState], statuses: dict[Attempt, SnapshotStatus], uploaded: Attempt
+        self, parts: list[HostSaveState], statuses: dict[Attempt, SnapshotStatus], uploaded: Attempt | None
     ) -> None:
         """The leader keeps a replaced snapshot for its copies on other hosts' disks.
 
-        Beside a commit and the newest held snapshot, that would take the last arena of a host whose disk has failed.
+        On a host whose disk has failed, that would take the arena which the next snapshot needs.
         """
         held = max((each.sequence for each in statuses.values() if each.outcome == "held"), default=0)
         for part in (each for each in parts if each.is_unwritable and each.has_memory and not each.disk_copy):
