@@ -20,6 +20,8 @@ The trainer believes nothing false. `ModelCheckpoint` names no path and removes 
 
 Lightning's snapshot after an epoch waited for the same reason, and now does so in an outage only if `fit` ends.
 
+**A first version still stood still on servers.** With the coordinator paused during a save, Lightning waited for over a minute, until the try was stopped. The agent told its workers of trouble only as it made a status, and a rank that only waits causes none. It now tells them as soon as a call fails. Each trainer then stood still once, for 13 s, and its later steps took 0.3 s at most. That is one run each, on two ranks.
+
 **What still waits.** No later save makes good a new best step, so that waits, as do the final save and one for `push_to_hub`. To release a replaced step can take up to 30 s in an outage, once for each save that goes ahead.
 
 **The tests.** `test_saving_in_an_outage.py` had two expected failures for each trainer. One let the outage meet an upload, whose failure is another bug, and the other is now the form of all its tests. The outage used to end after 5 s, and now ends when a save that must wait does so. They check the step in which it ended, as before, and also that each path and each `on_save` stands for a stored step. So no history passes now that failed before.
