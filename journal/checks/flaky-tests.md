@@ -99,4 +99,4 @@ What is left is the line of changes. With two etcd stores on five cores, a chang
 The history checker flagged this three times, with 2.5 or 2.6 s against a `stall_limit` of 2 s and an allowance of 0.5 s. Twice it was put down to a crowded machine. The third time it failed CI.
 
 With ten times as many copies that overrun, and one store on three cores, 5 of 351 waits were over 2.5 s. A clock around each step showed that the time went to the log. A copy that had overrun wrote its warning first, and waited up to a second for that line, so that the line precedes the outcome. The first such line also starts the log's thread. Of 71 such waits the median was 0.2 s and the longest 0.81 s.
-So it was the product's fault: a log on a busy disk or a full pipe held the trainer past its limit. A copy that is overdue now lets the trainer go, and then writes its line. The checker is unchanged.
+So it was the product's fault: a log on a busy disk or a full pipe held the trainer past its limit. A copy that is overdue now lets the trainer go, and then writes its line. In the same trial, none of 383 waits was then over 2.3 s. The checker is unchanged.
