@@ -37,6 +37,7 @@ Each is one run on four cores of an overloaded machine.
 |---|--:|--:|--:|
 | Before | 1,621 | 1 of 1 | |
 | With the first three cured, and a third of the spare memory for pieces | 161, 145 | 0 of 2 | 39, 36 |
+| With all of this page. The arenas were then on the disk, which left more to spare. | 350 | 0 of 2 | 22, 21 |
 
 A third left room for one piece, so the link stood idle between pieces, and the rescue took about 23 s where the link allows 15. So they may take half.
 The first rule alone is what `test_a_rescue_leaves_the_memory_of_dead_workers_to_their_restart` tests, on a folder. Without it the group keeps 620 MiB after the rescue, where the restart leaves 490.
@@ -65,9 +66,9 @@ An agent still cannot count the others under its limit, so nothing guarantees ro
 
 ## What is left
 
-`--rows kills --megabytes 600 --store folder --free 0.2 1.05 2.3 --ways snapshot growth` ran with the first rules alone. No job with plain snapshots was killed, and two of three with a growing trainer were.
+`--rows kills --megabytes 600 --store folder --free 0.2 1.05 2.3 --ways snapshot growth` ran with the first rules alone. No job with plain snapshots was killed, and two of three with a growing trainer were. With all of this page, only the job with 2.3 shares was.
 
-- With 0.2 shares the trainer leaves 57 MiB, which is less than one lane from the disk to a folder takes.
+- With 0.2 shares the trainer leaves 57 MiB, which is about what one lane from the disk to a folder takes. So it may still be killed.
 - With 2.3 the footing fell to one arena in time. But both arenas had snapshots that waited for an overloaded disk. Only giving one of them up would free it, and that is not built.
 
 ## The restart after an eviction
