@@ -216,6 +216,8 @@ Each page records one design decision: the problem, the options that were tried 
 - [Fewer requests for the same memory](fewer-requests.md)
 - [What a host pays for each peer and request](what-a-host-pays-per-peer.md)
 - [Joins and restores of very large jobs](joins-and-restores-at-size.md)
+- [Leaving a silent leader](leaving-a-silent-leader.md)
+- [A restart at the real size](a-restart-at-the-real-size.md)
 - [Timing the tenant and the leader](timing-the-tenant-and-the-leader.md)
 
 ## Testing and the tree

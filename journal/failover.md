@@ -25,7 +25,7 @@ running tests.
 All 60 saves and restores succeeded, and training waits for none of the save's time. A killed leader costs the
 challenge's 2 s. A paused one costs more because it accepts connections: by the timers, the standby leads after 3 to
 3.5 s, but an agent waits 3 s for the old leader, finds the standby not quite ready, and waits 3 s again. Asking all
-coordinators at once should halve that. It was left, at three seconds for a rare fault.
+coordinators at once should halve that. It was left, at three seconds for a rare fault, and [cured later](leaving-a-silent-leader.md).
 
 **Two bugs**, both suspected from reading and then shown by a test that failed.
 
