@@ -15,8 +15,9 @@ def state_of(value):
     return {"model": weights, "metrics": {"best": torch.tensor(torch.nan)}}
 
 
-def test_a_checkpointer_goes_back(hosted_folder):
-    with Checkpointer(hosted_folder.store, "run", keep_last=1, may_be_nan=["metrics.*"]) as ckpt:
+@pytest.mark.parametrize("pattern", ["metrics.*", "metrics"])
+def test_a_checkpointer_goes_back(hosted_folder, pattern):
+    with Checkpointer(hosted_folder.store, "run", keep_last=1, may_be_nan=[pattern]) as ckpt:
         for step, value in enumerate([1.0, 2.0, torch.nan, torch.nan]):
             ckpt.commit(step, state_of(value))
         assert [each.nans for each in ckpt.describe().figures.values()] == [1, 70, 70]

@@ -10,6 +10,7 @@ from shardline.format.manifest import names_of
 from shardline.format.records import NaNs
 from shardline.plan.patterns import Patterns
 from shardline.protocol.coordinator_api import UploadResult
+from shardline.state.names import beginnings
 
 
 def join_figures(plan: CachedPlan, reports: Sequence[UploadResult]) -> tuple[bytes, NaNs | None]:
@@ -24,5 +25,6 @@ def join_figures(plan: CachedPlan, reports: Sequence[UploadResult]) -> tuple[byt
             ours[:, 2], ours[:, 3] = np.maximum(ours[:, 2], theirs[:, 2]), np.hypot(ours[:, 3], theirs[:, 3])
         total[share.tensors] = ours
     excused = Patterns("may_be_nan", {pattern for each in reports for pattern in each.may_be_nan})
-    names = [each for each in names_of(plan.page_index, np.flatnonzero(total[:, 0])) if each not in excused]
+    found = names_of(plan.page_index, np.flatnonzero(total[:, 0]))
+    names = [name for name in found if not (excused and any(each in excused for each in beginnings(name)))]
     return pack_figures(total), NaNs.among(names)
