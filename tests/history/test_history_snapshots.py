@@ -54,6 +54,12 @@ class Snapshots(Story):
         reason = f"the one arena that fits was still in use, for step {used_for}."
         return self.add(*(record.Decided(1, rank, step, "skipped", f"On rank {rank}, {reason}") for rank in RANKS))
 
+    def drain_slowly(self, status: str) -> Self:
+        """An agent is told to stop, takes two more snapshots, and only then skips one."""
+        self.add(record.AgentStopped(1, 0, "host-0")).snapshot(1, 3, status).snapshot(1, 4, status).begin_snapshot(5)
+        reason = f"The agent of host 'host-0{SNAP}' is about to stop."
+        return self.add(*(record.Decided(1, rank, 5, "skipped", reason) for rank in RANKS))
+
     def in_racks(self, *racks: str) -> Self:
         self.launches[1].racks = dict(zip(("host-0", "host-1"), racks, strict=True))
         return self
@@ -215,6 +221,9 @@ STORIES = {
         "skip",
         Snapshots().snapshot(1, 3).snapshot(1, 4).lend(0.3).get(4, launch=1).snapshot(1, 5, "skipped"),
     ),
+    "a stopping agent that makes up for overwritten ones": ("", tight().drain_slowly("staged")),
+    "one that goes on with three arenas": ("skip", Snapshots(mirror=False).drain_slowly("staged")),
+    "one that goes on after held ones": ("skip", Snapshots().with_little_memory().drain_slowly("held")),
     "a skip for the one arena": ("", tight().lack_the_arena(3, used_for=2)),
     "a skip for an arena that never comes back": ("skip", tight().lack_the_arena(3, used_for=2, after=15)),
     "such a skip after a fault": ("", tight().suffer("pause", "node-0").lack_the_arena(3, used_for=2, after=15)),
