@@ -238,6 +238,7 @@ Each page records one design decision: the problem, the options that were tried 
 - [A thousand saves in a row](soak.md)
 - [Three sizes of test run](quick-tests.md)
 - [A tiny run of each benchmark](checks/benchmarks-in-ci.md)
+- [The promises, checked with censuses, local disks and rewinds](checks/promises-checked-with-censuses-and-local-disks.md)
 - [Tests that changed with the rules](replaced-tests.md)
 - [The excuses for little memory, read a second time](checks/little-memory-second-read.md)
 - [The rules of 0.2.0, read a second time](checks/the-rules-of-0.2.0-second-read.md)
