@@ -64,4 +64,4 @@ Each fifth seed also ran with no servers. "With snapshots" means every third see
 
 That is 9 failures in about 3,670 seeds, each for another cause but the two of the full disk. So 10,000 fresh seeds will most likely still find some.
 
-The project's own 360 seeds passed on 62cfcc86, and the 130 of them that take snapshots passed on 8448beaf.
+The project's own 360 seeds passed on 62cfcc86 and 726de994, and the 130 of them that take snapshots passed on 8448beaf.
