@@ -1,5 +1,7 @@
 # Planning a save of 660,000 names
 
+> **Replaced in part.** Names now [travel in columns](planning-by-boxes.md), balances [are gone](comparing-in-one-pass.md), and a doubted tally [costs fingerprints only for that save](summaries.md#copies-that-have-differed).
+
 **The problem.** `benchmarks/scale` has a mixture of experts of 38 TB on 16,384 ranks. Each rank holds about 400 declared replicas and 35 slices of the optimizer's state, so the hosts describe 7.4 million rows, which become 5.3 million chunks.
 Planning that took the leader about 25 CPU seconds, on a thread beside its event loop. Every snapshot also sent it a fingerprint for each row and a balance for most, which by arithmetic is about 100 MB.
 A first commit may cost the leader 10 s in all, and a snapshot 0.25 s.

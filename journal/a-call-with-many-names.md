@@ -1,5 +1,7 @@
 # A call with 14,400 names
 
+> **Replaced in part.** The guard no longer reads versions and samples, but [watches pages](overlap-without-guesses.md).
+
 **Problem.** Torchtitan gives each parameter its own copy of the optimizer's options. For its 405B model a rank therefore has 14,400 names: 2,907 DTensors, 885 step
 counters and 10,620 plain values. Its wrappers build new dicts at every call, and the learning rate changes at every step. A later overlapped call may block for 30 ms
 beyond the trainer's own `state_dict()`. `benchmarks/many_names_call.py` imitates that state, and showed ten times as much, with a full garbage collection in every fifth call.

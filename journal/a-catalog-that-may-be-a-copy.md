@@ -1,5 +1,7 @@
 # A catalog that may be a copy, and one that only seems to be
 
+> **Replaced in part.** [Fixed voters](voters.md) have replaced the witnesses, and let only one of two leaders answer. The comparison of URLs stays.
+
 ## Two leaders on two etcds
 
 A standby that was started on a copy of the etcd, and had never heard a serving leader, took over when the leader was paused. That deposed nobody, since the real etcd did not change.

@@ -24,7 +24,7 @@ In the storms it decided over 1 s sooner in 797 restores, over 9 s in 503, and o
 | The census gives a whole snapshot that was never held, which the leader passes over. | 21 | Nothing. It is a later step that all ranks staged. |
 | It waits for a silent host, since the record does not say who mirrors whom. | 15 | The record must have the racks and the partners. |
 | It waits where the leader has counted the silence of earlier restarts. | 11 | Nothing. Each restart gives its own minute. |
-| It waits for a silent owner where the leader gives up on a damaged mirror after 14 s (seed 325). | 2 | The census is right by the invariant. |
+| It waits for a silent owner where the leader gives up on a damaged mirror after 14 s (seed 325). | 2 | The census is right by [the rule](giving-a-snapshot-up.md). |
 | The leader offers a snapshot whose holder has just gone (seeds 577 and 1258). | 2 | The pin must stay tentative. |
 | The shadow derives a host's mark of the newest held snapshot from the parts that survive (seed 1651). | 1 | The real mark must outlive the parts. |
 

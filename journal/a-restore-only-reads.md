@@ -1,5 +1,7 @@
 # A restore only reads
 
+> **Replaced in part.** A restore [no longer ends a commit that a timer has begun](reads-end-no-work.md).
+
 ## The problem
 
 A launch's own restore used to discard its snapshots, so that a job which rolled back from a NaN would not resume at the NaN.

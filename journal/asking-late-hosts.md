@@ -1,5 +1,7 @@
 # The leader asks the hosts that do not call
 
+> **Replaced in part.** Silent holders get [60 s, and not 10](giving-a-snapshot-up.md), and the question whether a host has work has become [a census](a-census-of-the-holders.md) of its parts.
+
 **The problem.** A restart gave a held snapshot up once its hosts had not called for 10 s. But a host that lives may only be looking for the leader. The simulator lost a snapshot in four ways (`test_late_hosts.py`):
 
 - The coordinator's host was lost, and slow storage kept the others from reading who had taken over.

@@ -1,5 +1,7 @@
 # Attacking the adapters
 
+> **Replaced in part.** Overlapped saves are guarded by [watched pages](overlap-without-guesses.md) and not by versions, and a load of only the weights now [gives them to the masters](bugs/first-step-undoes-restored-weights.md).
+
 A reader who had written none of the adapters followed their pages literally, and restarted real jobs while agents, nodes and the leader were killed or paused.
 All figures are from one machine of 32 cores with a load average between 70 and 170.
 

@@ -1,5 +1,7 @@
 # The agent's buffers and the memory that is free
 
+> **Replaced in part.** A transfer no longer takes its width from whatever is free as it starts, but from [what the workers left when they last staged](buffers-beside-a-restart.md).
+
 ## The problem
 
 An independent tester had `commit` get the workers killed where one copy of the state only just fitted. It also struck a resumed job with 1.2 times its state free. Our tests of memory used made-up files, so they saw only the arenas.

@@ -1,5 +1,7 @@
 # Bugs found by the fault tests
 
+> **Replaced in part.** The count of restores is now [part of a save's name](jobs-and-runs.md#a-rollback-blended-two-tries), and copies that differ [fail every save](comparing-copies.md).
+
 All 204 tests of the baseline passed with these in it. The named tests force an order of events with a proxy that holds
 messages back; the history checker and the soak have their own entries, with what they found.
 

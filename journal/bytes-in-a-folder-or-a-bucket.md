@@ -1,5 +1,7 @@
 # Bytes in a folder or a bucket
 
+> **Replaced in part.** A bucket is read in [whole answers](disks-at-their-speed.md#a-buckets-answers), its buffers [follow the spare memory](buffers-beside-a-restart.md), and each deletion [rests on a fresh look at the records](deleting-in-folders-and-buckets.md).
+
 **The problem.** Labs own Lustre, NFS or S3, and will not put their only copy on new servers. A save had to live there with all its promises, in few objects and at the storage's speed.
 
 **The choice.** `objects/` is a small interface to named objects that never change, with a folder, a bucket and the simulator's fake behind it. `tiers/objects/` keeps each segment as one object.

@@ -1,5 +1,7 @@
 # Careless programs against the rules and the snapshots
 
+> **Replaced in part.** Of what was left as it is, `close` now [raises for a skipped last snapshot](bugs/close-is-silent-about-a-skipped-snapshot.md), snapshots [are compared in full](bugs/held-snapshot-can-never-commit.md), and a restore [discards none](a-restore-only-reads.md).
+
 Somebody who had written neither the simpler rules nor the snapshots ran about fifty small programs against a real `shardline up`
 store, with a process for each rank. Each program had one ordinary slip. No program got wrong bytes or lost a commit.
 These hung, failed without need, or said nothing.

@@ -1,5 +1,7 @@
 # Restoring into a state that has changed
 
+> **Replaced in part.** A launch's own pin [no longer rolls its snapshots back](a-restore-only-reads.md).
+
 Real trainers restore into states that differ from the saved one. Megatron pads its vocabulary to the tensor-parallel size, an evaluator wants float32 weights as bfloat16,
 and a model gains a head. A restore used to stop at the first such name, and no public call said what a checkpoint holds.
 These choices were made by reasoning about what could go wrong. None of them was a matter of speed, so nothing here was measured.

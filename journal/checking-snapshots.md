@@ -1,5 +1,7 @@
 # Checking snapshots on real processes
 
+> **Replaced in part.** A launch's own restore [discards no snapshot](a-restore-only-reads.md), a save [may be skipped for one](bugs/save-overwrites-a-kept-snapshot.md), and silent holders get [60 s](giving-a-snapshot-up.md).
+
 By somebody who wrote none of the store. The [history checker](history-checker.md) has one more run, `steps-snap`, with agents of its own, so that it cannot make up for the floors of the others.
 Its jobs take a snapshot after every step, half of them overlapped. They mix in saves, rollbacks, and bursts of four snapshots with a save behind them. Then they end in one of six ways:
 a crash in the middle of the next copy, the loss of a host, SIGTERM to every agent, a `flush` followed by the loss of all hosts, a rollback, or `close`. Some have `mirror=False`, and some a `commit_every` under a second.

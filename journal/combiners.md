@@ -1,5 +1,7 @@
 # One agent of each group calls the leader
 
+> **Replaced in part.** A combiner no longer only batches. It [merges its hosts' news](summaries.md) and [keeps a restore's pages](joins-and-restores-at-size.md), and a new leader [reads a stored plan](stored-plans.md).
+
 ## The problem
 
 Each host kept three connections to the leader, and made four calls for a snapshot. With the leader's scans of all parts in every round, that was about 1 ms of its CPU a host. At 4,096 hosts the aim of 0.25 s leaves 0.06 ms. And 25,000 hosts need more descriptors than a process usually has.

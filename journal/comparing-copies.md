@@ -1,5 +1,7 @@
 # Comparing copies
 
+> **Replaced in part.** Declared replicas are no longer sampled or checked part by part, but [hashed in full in one pass](comparing-in-one-pass.md).
+
 **Problem.** Two pipeline stages both have an `optimizer.state.0.exp_avg`. The store took them for copies, saw that they differed,
 committed with a warning, and gave one stage the other's Adam moments. And two declared replicas that differed in 8% of their items
 passed the comparison, which read the same 32 items in every save. Each then wrote its half, and the restore returned a tensor that no rank ever had.

@@ -1,6 +1,6 @@
 # Comparing a snapshot's copies
 
-The spot checks on this page have been [replaced by a full comparison](bugs/held-snapshot-can-never-commit.md).
+> **Replaced.** A snapshot no longer gets spot checks, but [the commit's full comparison](bugs/held-snapshot-can-never-commit.md), now [in one pass](comparing-in-one-pass.md).
 
 **Problem.** Copies were [compared](comparing-copies.md) only at a commit. A snapshot whose copies differed was "held", took the place of the last sound one, and could never be committed.
 A job that failed before its next periodic commit lost all its steps since the last, without ever having heard of a fault.

@@ -1,5 +1,7 @@
 # As little durable state as will do
 
+> **Replaced in part.** Nodes no longer delete on the word of any note, but only once [a majority of the voters](voters.md) has the record and the leader says so.
+
 These were decided by reasoning about failures, before there was anything to time.
 
 **Agents tell state, not events.** With calls such as *begin*, *report* and *skip*, each needs its own story for

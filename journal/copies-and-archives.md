@@ -1,6 +1,6 @@
 # Copies and archives
 
-[A later page](archives-in-doubt.md) has replaced the rules for which steps an archive takes and keeps.
+> **Replaced in part.** The rules for which steps an archive takes and keeps have given way to [keeping whatever is in doubt](archives-in-doubt.md).
 
 **The problem.** A run must be able to leave its store: by hand, and every hour from a running job. The copy must restore exactly as the original does, survive interruptions, and never destroy what the target has.
 For a job, the second store is slower and less reliable than the first, and must cost it nothing.

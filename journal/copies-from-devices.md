@@ -1,5 +1,7 @@
 # Copies from devices
 
+> **Replaced in part.** [One kept clone](a-kept-clone.md) has replaced the samples, replicas are hashed on the device, and a restore there reads its host's arena itself.
+
 **Nothing here was measured on an accelerator.** `tests/support/standin_device.py` imitates CUDA's streams, events, current device and page-locking on the CPU, from CUDA's documents and PyTorch's source.
 It shows what Shardline asks of a device, and not how a real one answers.
 

@@ -1,5 +1,7 @@
 # The cost of a byte
 
+> **Replaced in part.** Cells now [arrive straight in the window](encrypted-by-default.md#what-a-byte-costs), which this page turned down.
+
 **Problem.** An agent moved about 0.5 GB/s, and the target needs 3.7. Single runs of `shardline bench --size 4GiB` guided the work, on one VM whose disk
 wrote anything from 1.5 to 3.3 GB/s on the same day, and slows threefold once 13 GB are written. [docs/performance.md](../docs/performance.md) has the final figures.
 

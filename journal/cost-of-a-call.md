@@ -1,5 +1,7 @@
 # The cost of one overlapped call
 
+> **Replaced in part.** The guard of clones and samples has given way to [watched pages](overlap-without-guesses.md). The boxes are still kept.
+
 **Problem.** A job that takes a snapshot after every step pays for the call 4,320 times a day, and each step waits for the slowest rank.
 `benchmarks/snapshot_cost.py` showed two costs for 294 FSDP2 tensors and 98 step counters. The call took 20 ms of CPU. And 3 calls in 300 set off a full
 garbage collection of 300 ms, which among 2,048 ranks would hit nearly every step. With 1,900 tensors it was 19 calls in 100.

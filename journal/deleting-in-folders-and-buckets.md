@@ -1,5 +1,7 @@
 # What deletes or replaces bytes in a folder or a bucket
 
+> **Replaced in part.** A commit that a backup overtakes is no longer an open bug, but [a limit with a proof](backups-and-guesses.md#a-request-that-a-backup-overtakes-is-a-limit).
+
 **The problem.** Testers put stores back from backups under live agents, and lost commits in [two](bugs/a-sweep-from-memory.md) [ways](bugs/a-record-beyond-a-backup.md). Each deletion had rested on something that was true once, and was thought to stay true.
 
 **The rule.** Whoever deletes a save's files or a record lists them, then reads the newest record, and then deletes those names once (`Objects.delete_listed`). After any error it begins again with the listing.

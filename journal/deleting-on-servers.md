@@ -1,5 +1,7 @@
 # Every place that deletes or replaces stored bytes: the records' rules, the nodes and the archive
 
+> **Replaced in part.** An archive goes by [doubt and not by descent](archives-in-doubt.md), a node [sweeps only what it knows](backups-and-guesses.md), and a restore [ends no commit](reads-end-no-work.md) unless it rewinds.
+
 Bytes go in two moves. A rule takes a save out of `live_serials`, which has the listed, pinned and branched checkpoints, the open saves and the arrivals. Once that record is durable, the storage deletes the save.
 The rules hold in folders and buckets too. Paths are under `src/shardline/`, and `records/` and `upkeep/` are in `coordinator/`.
 

@@ -1,6 +1,6 @@
 # How an archive knows that a step descends from its latest
 
-[An archive keeps whatever is in doubt](archives-in-doubt.md) has replaced this.
+> **Replaced.** A run no longer records its descent, and [an archive keeps whatever is in doubt](archives-in-doubt.md).
 
 **The problem.** An archive compared the run's first checkpoint. That shows a common beginning, which a backup, a copy and a fork all share. So [a stale store wiped its archive](bugs/stale-store-wipes-its-archive.md).
 

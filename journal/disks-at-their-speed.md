@@ -1,5 +1,7 @@
 # Disks and buckets at their speed
 
+> **Replaced in part.** The tags are gone, and cells now [arrive in place](encrypted-by-default.md#what-a-byte-costs).
+
 **Problem.** A cold restore from nodes had 0.9 of DCP's speed from a local folder, and should have 1.5. A commit had 69 to 80% of plain writes, and should have 90%. A save and a restore cost 2.4 and 3.1 times the least CPU, and should cost 1.6. A restore from S3 had 1.3 times the speed of `s3torchconnector`, and should have 2.
 
 "Busy" below means four cores of an overloaded machine, where only CPU seconds and large differences count. "Quiet" means 32 cores of another machine, with another disk.

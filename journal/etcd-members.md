@@ -1,5 +1,7 @@
 # Starting an etcd member on a disk that may be empty or old
 
+> **Replaced in part.** The shortcut for a restart while another member is down [let an old disk vote](bugs/old-etcd-disk-votes.md), and is gone.
+
 ## The problem
 
 Raft assumes that a member never forgets what it acknowledged. Kill C, commit through A and B, kill both, empty or

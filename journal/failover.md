@@ -1,5 +1,7 @@
 # Losing the leader costs seconds, and not the save
 
+> **Replaced in part.** [Voters](voters.md) have replaced the witnesses, and a host [no longer waits twice](leaving-a-silent-leader.md) for a paused leader.
+
 **The problem.** A save is open for up to a minute, and the leader may die or stand still at any point in it. A
 leader that only stood still wakes believing that it leads, perhaps with a commit or a deletion half sent.
 

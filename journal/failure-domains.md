@@ -1,5 +1,7 @@
 # Failure domains
 
+> **Replaced in part.** `--domain` [has no default](backups-and-guesses.md#shardline-node-requires---domain) any more, and [voters](voters.md) have replaced the witnesses.
+
 **Problem.** The store took every node to fail alone, but a storage server has several disks and so several nodes. Stripes went to
 nodes that were neighbours by name, which are the disks of one server. On 3641bd7, with six servers of four disks, `ls` said that a
 checkpoint of 512 MiB tolerated two losses. One server was then killed, and the restore found 7 fragments of the 8 that it needed.

@@ -1,5 +1,7 @@
 # Fewer requests for the same memory
 
+> **Replaced in part.** A restore in pairs now has [eight reads under way](following-the-waits.md) and not five, and cells [arrive in place](encrypted-by-default.md#what-a-byte-costs).
+
 **Problem.** A cold restore from nodes had about DCP's speed from a local folder, and should have 1.5 times that. [Its timeline](where-a-restore-waits.md) had blamed the bytes that a host has under way, since larger extents gained a fifth. But those tripled the agent's memory.
 
 The trials restore the layout of `benchmarks/peers.py` in NumPy, 4.26 GB from 16 ranks to 12 on two hosts, and compare every byte. Each of four sittings had another machine with 32 cores. The scripts are in `trial/` of 028ff606.

@@ -1,5 +1,7 @@
 # One rule for giving a held snapshot up
 
+> **Replaced in part.** The minute stays, but [a census](a-census-of-the-holders.md) has replaced `timekeeper.py`, and [a restart uploads](uploading-for-a-refused-host.md) for holders whose key is refused.
+
 ## The problem
 
 [Four timers](bugs/timers-cost-a-held-snapshot.md) freed snapshots whose parts were all sound, and both checkers excused them.

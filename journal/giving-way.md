@@ -1,5 +1,7 @@
 # A leader that is cut off: giving way, and relaying
 
+> **Replaced in part.** The scores and the hold-off of ten minutes have given way to [three reasons to resign](#resigning-in-place-of-scoring).
+
 **The problem.** A leader removed every challenge for as long as it reached etcd and any one node. So it stayed although no host could reach it, or although it
 could commit nothing with its one node, while a healthy standby looked on. On 67b66cf the simulator showed both outages in 20 of 20 seeds each
 (`python -m simulation run 20 --aftermath 'leader cut off from hosts'`, and `'leader reaches one node'`). The old rule also erred the other way: a leader that reached no node

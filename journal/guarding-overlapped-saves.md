@@ -1,6 +1,6 @@
 # Guarding overlapped saves
 
-[Overlap without guesses](overlap-without-guesses.md) has replaced this design.
+> **Replaced.** Versions, samples and the search for a tensor's owner no longer guard a copy, which [reads only a clone or watched pages](overlap-without-guesses.md).
 
 **Problem.** An overlapped copy runs beside the next forward pass, and that pass changes more than it seems to: batch-norm statistics, and the
 extra state of FP8 layers. Buffers were cloned only if the module itself was in the state, and extra state never. With the wrapper of

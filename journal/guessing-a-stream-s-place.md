@@ -1,6 +1,6 @@
 # Guessing a stream's place in Lightning
 
-[A comparison with Lightning's own files](lightning-beside-its-files.md) has since replaced the tests that this page names.
+> **Replaced.** The attempt was undone, and [a comparison with Lightning's own files](lightning-beside-its-files.md) has replaced the tests that this page names.
 
 **The problem.** A loader's state says neither [whether it counts the item that was given last](bugs/lightning-own-loader-repeats-a-batch.md), nor [what the next pass does with it](bugs/lightning-stream-after-an-epoch.md). So some streams repeat or miss rows at a resume.
 

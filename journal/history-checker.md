@@ -1,5 +1,7 @@
 # The history checker
 
+> **Replaced in part.** The rules *fresh* and *kept* now follow [the rule for a first save](continuing-a-run.md), and the excuses [are narrower](narrower-excuses.md).
+
 Named tests force the orders that somebody thought of. `tests/history/` looks for the others. Its author did not write
 the store.
 

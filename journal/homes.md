@@ -1,5 +1,7 @@
 # Who reads a block from storage
 
+> **Replaced in part.** Homes are now called owners. All hosts get [one table of them](one-answer-for-all-readers.md), and a peer is given up [by the time for which it leaves the link idle](scheduling-the-links.md).
+
 **Problem.** A restore on 3,072 workers delivers 16 times the checkpoint. With each host reading for itself the nodes sent
 21 times the checkpoint and the restore took 91 s; with sharing, 1.002 times and 12.6 s (32 machines, 24 nodes at 200 Mbit/s).
 So each block needs one *home*. How do hosts agree on it?

@@ -1,6 +1,6 @@
 # Hosts tell a new leader their past
 
-[An outcome that only a lost host has heard is no longer decided anew](held-only-when-known.md).
+> **Replaced in part.** An outcome that only a lost host has heard is [no longer decided anew](held-only-when-known.md).
 
 **The problem.** No record has the end of a snapshot, and a host forgot an attempt as soon as it had heard of that end. So a new leader could not tell a rank that had been through a snapshot from one that had never called it.
 A sound job could get `InvalidInputError` for ["different numbers of restores"](bugs/new-leader-blames-a-rollback.md), and a rank that had not been told waited until `save_deadline`.

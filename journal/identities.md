@@ -1,5 +1,7 @@
 # Telling the store from a copy of it, and a node's folder from somebody else's
 
+> **Replaced in part.** Terms still have random ids and folders an identity, but [fixed voters](voters.md) have replaced the vote among witnesses.
+
 ## The problem
 
 Two slips by an operator lost data. Both were reproduced with real processes.

@@ -1,5 +1,7 @@
 # JAX: a save that survives donation
 
+> **Replaced in part.** An array that was saved with a strong type [no longer follows `like`](bugs/jax-strong-array-comes-back-weak.md).
+
 **Problem.** A JAX step usually donates its state, so the next step overwrites the buffers that an overlapped save has yet to read. PyTorch has a hook in
 which to wait for the copy, and JAX has none. Holding on to an array does not keep its buffer, which is deleted all the same.
 

@@ -1,5 +1,7 @@
 # What a job may do to a run
 
+> **Replaced in part.** The guard against a job that never restored is now [the rule for a first save](continuing-a-run.md), and only [a look at the status](handling-failures.md) handles a failure.
+
 Four ordinary slips lost data on 3641bd7, though no machine failed. Each was reproduced by a short script, and each now has a test in `tests/integration/save/test_jobs.py`. These are
 choices of meaning and not of speed, so the options below were reasoned about. Only the chosen ones were built, and there are no measurements.
 

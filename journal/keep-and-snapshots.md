@@ -1,5 +1,7 @@
 # `keep` waits for a held snapshot of its step
 
+> **Replaced in part.** `keep` now asks [the census](a-census-of-the-holders.md#the-verbs) and waits for no silent host if another remembers, and after a rewind [the kept step makes way](a-kept-step-makes-way.md).
+
 **Problem.** After a rewind, a job made step 3 again. Its snapshot was held, so the hosts dropped that of step 2. An operator then kept the old step 3, which the snapshot would have replaced. When the workers died, nothing since the rewind could be committed.
 
 **Options.**

@@ -1,5 +1,7 @@
 # Keeping Lightning's contract
 
+> **Replaced in part.** If a loader has a state, an epoch's snapshot now [comes a step later](lightning-beside-its-files.md).
+
 **The problem.** An independent tester ran ordinary Lightning programs with Lightning's files and with our strategies, and found fourteen differences. Our tests had followed only our own recipe.
 They had three roots: a path was only an entry in a table, the weights bypassed Lightning's checkpoint, and a snapshot came before its batch's last work. Nothing here was timed.
 

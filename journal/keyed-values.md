@@ -1,5 +1,7 @@
 # Keyed values, registered types and low-bit optimizers
 
+> **Replaced in part.** Copies under one key [are now compared](bugs/one-key-drops-a-ranks-value.md), and no longer exempt.
+
 ## Values by key
 
 **Problem.** A data loader's state differs by data-parallel index, and `PerRank` was the only place for it. With 1 MB on each of 2,048 ranks, a reader of another world size fetched every value and was reported to need 4 GiB.

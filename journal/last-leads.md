@@ -1,5 +1,7 @@
 # Leads that have no test
 
+> **Replaced in part.** Both open leads have been fixed: [DDP's other buffers](bugs/ddp-groups-drop-odd-buffers.md) and [the large catalog](a-catalog-in-pages.md).
+
 Testers saw these once, or a reader suspected them. None has been fixed or dismissed.
 
 - The check of DDP's groups passes over buffers that are DTensors, sparse, quantized or extra state.

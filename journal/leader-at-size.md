@@ -1,5 +1,7 @@
 # The leader at 16,384 writers, and at 5 TB
 
+> **Replaced in part.** The leader no longer looks pages up for each host. Hosts [search the manifest's root themselves](one-answer-for-all-readers.md).
+
 ## The problem
 
 For 8 times the chunks, the coordinator's CPU grew 8.4 times (other sets of three runs: 7.9, 8.7, 9.6). That could be noise, or a small term that grows with the square. The machine has no

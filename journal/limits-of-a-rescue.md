@@ -1,5 +1,7 @@
 # Where a rescue ends
 
+> **Replaced in part.** Silent holders get [60 s, and full disks cost no snapshot](giving-a-snapshot-up.md), a launch's own restore [discards none](a-restore-only-reads.md), all ranks [hear one outcome](held-only-when-known.md), and a snapshot can outlast its agents [on the local disk](the-local-disk.md).
+
 Several limits bound how long a restart or `flush` waits for a failed job's work. This page says why each stays. None of them costs a step that was reported as saved: a held snapshot is not saved, and its steps can be trained again.
 The tests are in `tests/simulation/cases/`.
 

@@ -1,5 +1,7 @@
 # Five losses that are limits, and why
 
+> **Replaced in part.** An expired key [no longer costs the snapshot](uploading-for-a-refused-host.md). Nor does a scheduler that [gives notice](outliving-the-notice.md), or a kill that [leaves the local disks](the-local-disk.md).
+
 These stood among the known issues, each with an expected failure. An entry may move to [the limits](../docs/limits.md) only if the fault model or [the promises](../docs/promises.md) exclude it, and a test shows what does happen. Each was run for this page, and none turned out to be a bug. A restart that loses a held snapshot must also say so, which no test of these had checked.
 
 ## A rollback through an open reader joins two tries

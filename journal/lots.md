@@ -1,5 +1,7 @@
 # Rows become columns at 5 TB
 
+> **Replaced in part.** A home no longer counts the readers that are gone, but goes by [a watermark](one-failing-agent.md).
+
 **Problem.** A lot ended with its section of 32 MiB, and a request named one section. So a host that wants a strip of everything made
 152,000 requests at 5 TB, and listed 76 million blocks to plan them: 12 s and 3.9 GiB, before any work on its workers' 5 million pieces. A home could hold its whole
 share, 26 GB, since each reader took the lots in an order of its own. All figures here are from one 32-core machine with a load of 25 to 165 from other work.

@@ -1,5 +1,7 @@
 # The adapter for Megatron Core
 
+> **Replaced in part.** The optimizer's state is no longer stacked as in Megatron's format, but has [a name for each layer and expert](megatron-frozen-layers.md).
+
 **Problem.** Megatron's distributed optimizer gives each data-parallel rank a flat range of the main parameters and moments. Its default format saves those ranges
 as they are, and resumes only on the same tensor and pipeline sizes. Its fully reshardable format resumes on any split, but gathers the state at every save. We want any split and no gather.
 

@@ -1,5 +1,7 @@
 # How fast a snapshot is held
 
+> **Replaced in part.** Mirrors now [use huge pages](the-pump.md), and in a large job the leader gets [one summary from each group](summaries.md) in place of four messages from each host.
+
 ## The problem
 
 A snapshot protects against the loss of a host only once it is mirrored, and the next one comes 20 s later. So a host must

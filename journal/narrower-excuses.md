@@ -1,5 +1,7 @@
 # Narrower excuses
 
+> **Replaced in part.** The excuses about witnesses and about a restore that discards a snapshot went with [those](voters.md) [rules](a-restore-only-reads.md).
+
 The review of 9c4015d found twelve excuses that could hide a loss or a hang. [The fixes since](replaced-tests.md#the-changes-since-9c4015d) removed or narrowed most of the simulator's.
 A reader who had written none of the checks then went through the rest. [A second reader](replaced-tests.md#the-changes-since-cc5024c) has checked these edits. `test_history_excuses.py` has stories on both sides of the history checker's new rules.
 

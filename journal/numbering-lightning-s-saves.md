@@ -1,5 +1,7 @@
 # Numbering Lightning's saves
 
+> **Replaced in part.** A step no longer names the one to resume from, since [a program's own saves go to their paths](keeping-lightning-s-contract.md).
+
 **The problem.** The example saved as the step `global_step`. Lightning can save many different states at one `global_step`: after it has loaded the best weights, with averaged
 weights, from a second Trainer, or always, if the module steps the raw optimizer. The strategy compared the parameters' versions to see whether a save would replace other weights. That missed writes through
 `.data`, which lost a checkpoint, and it kept all saves but the first out of the run if `global_step` stood still.

@@ -1,5 +1,7 @@
 # Planning a restore on 6,144 hosts
 
+> **Replaced in part.** A worker no longer lists all names, but [reads the pages that it asks about](names-by-pages.md).
+
 **The problem.** The leader worked out an answer for each host, three times in a restore. With 660,000 names on 24,576 ranks, one host's own lookup took only 0.13 to 0.33 s.
 But it was sent 0.6 to 2.1 MB of pages, it demanded 2,300 to 4,200 runs of blocks, and it asked where over 500 segments are, since the dense weights lie on all hosts of their stage. Assigning owners was quadratic.
 

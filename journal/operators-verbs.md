@@ -1,5 +1,7 @@
 # Verbs that delete: drain, rm and kept steps
 
+> **Replaced in part.** Retention [belongs to the run](continuing-a-run.md), and no longer to the launch that gives it.
+
 **Problem.** Until now only retention deleted anything, at a commit. An operator's verbs can come at any moment, be repeated after a lost reply, and reach a leader that is about to be deposed.
 These were settled by reasoning about such races, not by measuring, and each has a test in `test_verbs.py`.
 

@@ -1,5 +1,7 @@
 # Optimizers by name, DDP's buffers, and lists of dicts
 
+> **Replaced in part.** Lists of dicts, and the three states that this page lists as refused, now come back from [the stored tree](the-stored-tree.md).
+
 Three ordinary PyTorch programs failed. A small script reproduced each.
 Only the chosen designs below were built. The others were rejected by reading the code, and have no numbers.
 

@@ -1,5 +1,7 @@
 # A run's leader outlasts its storage
 
+> **Replaced in part.** Silent holders of a held snapshot get [60 s, and not 10](giving-a-snapshot-up.md), and [a census](a-census-of-the-holders.md) decides whom a restart waits for.
+
 **The problem.** Holding a snapshot needs no storage. Yet a coordinator ended when its folder or bucket had failed for 30 s, or had refused one record, and no host could take over. So an outage of 120 s, followed by the workers' death, cost nearly all its steps.
 With servers, [it costs none](training-through-outages.md).
 

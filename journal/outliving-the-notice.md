@@ -1,5 +1,7 @@
 # Outliving the scheduler's notice
 
+> **Replaced in part.** If a host has fewer than three arenas, a worker may now [go on after SIGTERM](a-whole-snapshot-at-notice.md) until a snapshot is whole.
+
 ## The problem
 
 An independent tester evicted a pod whose first process was torchrun. The workers died of SIGTERM, torchrun exited a second later, and the kernel killed the agent with the namespace.

@@ -1,5 +1,7 @@
 # Not waiting at all: overlapped copies and warm restores
 
+> **Replaced in part.** Replicas are [hashed in full](comparing-in-one-pass.md) and not sampled, and a job with snapshots has [up to three arenas](a-footing.md).
+
 ## The copy
 
 **Problem.** The stall was one plain copy of a worker's share: 0.08 s in the benchmark, and 0.8 s at real size. It cannot get much

@@ -1,5 +1,7 @@
 # Overlap without guesses
 
+> **Replaced in part.** On a device the clone [is kept between saves](a-kept-clone.md), and has only the parts that the rank writes.
+
 **Problem.** An overlapped save was guarded by tensors' versions, a hook on all optimizers, samples of 16 items, and watched pages ([before](guarding-overlapped-saves.md)).
 Each missed something, and each failed open. On a device, in shared memory and under Docker only the sample was left, and the NumPy Checkpointer had no guard.
 An operator that grew its output freed the memory under the copy, and the trainer died.

@@ -1,5 +1,7 @@
 # Placement, and nodes that only the hosts can see to be bad
 
+> **Replaced in part.** Fragments now [move to a disk that is added later](level-disks.md), and [a nearly full disk](nearly-full-disks.md) is weighed by its free space.
+
 ## Which nodes share a stripe
 
 A stripe was ten neighbours on a ring. That loads the nodes evenly, but only 18 servers share anything with a lost one, so [its repair](upkeep.md) reads from them alone. It also took no account

@@ -1,8 +1,8 @@
 # Preemption under Slurm, and watching snapshots
 
-## Agents inside a job
+> **Replaced in part.** [`shardline run`](outliving-the-notice.md) has replaced the recipe's shell and its `AGENTS`.
 
-[`shardline run`](outliving-the-notice.md) has replaced the recipe's shell and its `AGENTS`.
+## Agents inside a job
 
 The agents commit the newest snapshot when the workers die or when they get SIGTERM. So preemption needs no code in the trainer, as long
 as the agents live through one commit. As a service they do. Inside a job, Slurm kills them as soon as the task's own process exits.

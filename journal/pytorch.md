@@ -1,5 +1,7 @@
 # The PyTorch layer
 
+> **Replaced in part.** A restore builds objects from [the stored tree](the-stored-tree.md) and not from names, and [`broadcast` is back](broadcast.md) in another form.
+
 **Problem.** Trainers hold DTensors and optimizers, not Shards. Taking those must add little to the stall (10% is the target), and must not
 bring in DCP's silent failures. The figures are in [the performance page](earlier-measurements.md#the-pytorch-layer), with their caveats.
 

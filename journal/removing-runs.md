@@ -1,5 +1,7 @@
 # Removing a run, and giving up a lost step
 
+> **Replaced in part.** `rm --lost` now [reads a damaged step](bugs/servers-do-not-give-up-a-rotten-step.md) and [may ask for a rewind](archives-in-doubt.md#rm---lost-of-the-latest), and the store [sees a job that saves through DCP](bugs/rm-all-misses-a-dcp-job.md).
+
 ## The problem
 
 `rm` refused a run's latest step. So a finished run kept its last checkpoint for ever, and a run whose only step was lost could not be mended at all.

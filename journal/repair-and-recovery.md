@@ -1,5 +1,7 @@
 # Repair, scrub, and a catalog that is lost
 
+> **Replaced in part.** Repair and the scrub have [other rates](upkeep.md), also [beside jobs](repair-beside-jobs.md), and a lost catalog shows by [a majority of fixed voters](voters.md) in place of two witnesses.
+
 ## Who rebuilds a fragment
 
 Through the coordinator was simplest, but a node of the target system holds 100 GB of each checkpoint, and rebuilding

@@ -1,5 +1,7 @@
 # What limited saves and restores, in the order found
 
+> **Replaced in part.** The number of transfers that a node admits [follows its link](slow-links.md), and is no longer a fixed twelve.
+
 Single runs of `shardline bench` on one 32-core VM unless it says otherwise. They guided the work; `docs/performance.md` has the final figures.
 
 ## 1. The page cache

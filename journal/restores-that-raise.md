@@ -1,6 +1,6 @@
 # A restore that raises
 
-Since this was written, [a restore that raises on every rank discards nothing](bugs/failed-restore-discards-held-snapshot.md).
+> **Replaced.** This rule was first [widened to any restore that raises on every rank](bugs/failed-restore-discards-held-snapshot.md), and now [no restore discards a snapshot unless it rewinds](a-restore-only-reads.md).
 
 **Problem.** Every restore discarded the launch's snapshots, even one of a mistyped step. The job caught the error, closed without a word, and had lost every step since its last commit.
 

@@ -1,5 +1,7 @@
 # Restoring from memory
 
+> **Replaced in part.** A fence now spares [all whole snapshots](fences-end-no-snapshot.md) and not only the restored one, and a live job [keeps no arena for a reader](a-census-of-the-holders.md#readers).
+
 **Problem.** After a crash the newest state was in the hosts' memory, and yet the restart waited until it had been uploaded, and only then began to read.
 With 16 hosts on links where a mirror takes 7 s and a commit 30 s, the slowest rank had its state 33 s after the workers died, 57 s after a lost host, and 139 s with storage at a quarter of its speed.
 

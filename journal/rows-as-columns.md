@@ -1,5 +1,7 @@
 # When rows become columns
 
+> **Replaced in part.** A host's boxes are now joined after all, and a large lot [spans many sections](lots.md).
+
 This is the full count with 2 GiB. What changed for 5 TB is in [lots.md](lots.md).
 
 **Problem.** Every host then wants strips of nearly every block. With `shardline bench --writers 2048 --readers 1536:transposed --threads`

@@ -1,6 +1,6 @@
 # Saves at exit, and other versions
 
-[A later page](pinned-environments.md) replaces what this one says of torch's versions and of conda.
+> **Replaced in part.** Shardline now runs on [torch 2.6 and later, and on conda's Python](pinned-environments.md).
 
 **The problem.** Python 3.12.0 to 3.12.2 refuse to start a thread once the main module has ended, though they still wait for other threads and run exit functions. A Checkpointer needs three threads,
 and looking up a host's name needs one. So a process's first `dcp.async_save` was lost if it was still planning at the end, as was any Checkpointer that an exit function or a late thread opened. The exit code was 0.

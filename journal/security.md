@@ -1,5 +1,7 @@
 # Tokens, hostile input and TLS
 
+> **Replaced in part.** TLS is no longer optional, nor on the event loop: [every link is encrypted](encrypted-by-default.md). The gap at an emptied node [is closed](bugs/job-forges-a-committed-step.md).
+
 [docs/security.md](../docs/security.md) says what is promised. All figures here are rough: they come from a 32-core VM that was **loaded with other work**.
 
 ## What a job may do

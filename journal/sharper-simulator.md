@@ -1,5 +1,7 @@
 # Sharpening the simulator
 
+> **Replaced in part.** The checks of witnesses went with [the witnesses](voters.md). [Another page](what-the-simulator-judges.md) lists today's checks and excuses.
+
 [The simulator](simulator.md) had reported 600,742 faults and no violation, on a store in which a trial on real machines then found seven bugs. Of 35 small bugs that were planted
 in that store, it caught 16. No seed had a segment of two sections, a full shelf or a surplus copy that was deleted. Nothing looked at the notes on the disks.
 

@@ -1,5 +1,7 @@
 # Any holder supplies a part, and a running upload is not dropped
 
+> **Replaced in part.** A restart that leaves the slow host out [no longer waits for its staged snapshot](slow-hosts.md#a-restart-that-leaves-the-slow-host-out), and during a notice [a late part earns less time](the-held-snapshot-first.md).
+
 ## A sick host
 
 **Problem.** The leader asked a partner for a part only if its owner was silent or had reported a failure. A host whose large packets were dropped, or whose link ran at 0.2 Mbit/s, was neither.

@@ -1,5 +1,7 @@
 # An etcd that is correct but slow
 
+> **Replaced in part.** A leader that cannot reach etcd no longer steps down, but [keeps its term while a majority of the voters does](training-through-outages.md).
+
 **The problem.** Every request to etcd had one second, so that a paused member would be passed over quickly. When writes took 1.1 s, each claim of the
 leader key took effect and timed out, and no coordinator ever learnt that it had won. A member that is slow and one that is lost need different waits.
 

@@ -1,6 +1,6 @@
 # Small switches that are off by default
 
-[An agent with `--stay` has since got a memory folder by default](held-only-when-known.md#the-memory-folder).
+> **Replaced in part.** An agent with `--stay` now has [a memory folder by default](held-only-when-known.md#the-memory-folder).
 
 These had no page of their own, since none was a choice between designs that could be timed. One rule decided them: a default loses nothing, trusts nobody, opens no port and leaves no file behind.
 

@@ -1,5 +1,7 @@
 # Snapshots on separate machines
 
+> **Replaced in part.** A restart now gives the silent holders of a snapshot [60 s, and not 10](giving-a-snapshot-up.md), and [reads from memory](restoring-from-memory.md) during the rescue.
+
 One machine cannot show a host that vanishes without closing its connections. So this was run on 14 virtual machines, on cad60eb:
 four storage servers with links capped at 120 Mbit/s, and ten hosts. The job is `benchmarks/snapshot_job.py` with a state of 512 MiB,
 which checks every restored byte. Each line is one failure, in order, and each restart began within a few seconds of it.

@@ -1,5 +1,7 @@
 # Snapshots are saves that stop early
 
+> **Replaced in part.** A restart gives silent holders [60 s, and not 10](giving-a-snapshot-up.md), chooses by [a census](a-census-of-the-holders.md) and [reads from memory](restoring-from-memory.md); partners [follow from the racks](racks.md), a save [takes no snapshot's arena](bugs/save-overwrites-a-kept-snapshot.md), and all ranks [hear one outcome](held-only-when-known.md).
+
 ## The problem
 
 With a save every 20 minutes and two failures a day, Shardline lost 1,226 accelerator seconds a day and PyTorch DCP 1,291.

@@ -1,5 +1,7 @@
 # Sparing a trainer's steps
 
+> **Replaced in part.** An archive now [gets every spared step](archives-in-doubt.md), and the mark [travels with `copy`](bugs/a-copy-loses-its-marks.md).
+
 Trainers decide by themselves which checkpoints go, and spare the best. The adapters left that to `keep_last`, so an independent tester found the best step gone at the end of plain runs.
 
 | Option | Verdict |

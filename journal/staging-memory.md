@@ -1,5 +1,7 @@
 # Staying within a host's memory
 
+> **Replaced in part.** A rank no longer decides alone, and a state that does not fit is no longer refused: [the agent gives allowances, and uses the disk](a-footing.md).
+
 **Problem.** The kernel grants shared memory of any size, and kills a process only when the pages are touched. So a rank looked at the free
 memory before it made its arena. But all ranks of a host look at the same moment, and each sees room for itself: eight ranks with 300 MiB each
 touched 2,402 MiB under a simulated limit of 1,024. The look also knew only cgroup v2, and many Slurm clusters still run v1.

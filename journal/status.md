@@ -1,5 +1,7 @@
 # `status` when the store does not serve
 
+> **Replaced in part.** The estimate of room for a save now [counts the parity](bugs/status-says-serving-while-no-save-fits.md).
+
 **The problem.** `status` was one request to a leader that serves, and that leader first confirmed its term with the catalog. So just when an operator needed it, it waited for 10 s and said
 that the store was unavailable. Without etcd's majority, all that the coordinators added was that they were standing by.
 

@@ -1,5 +1,7 @@
 # Keeping one misconfigured process from upsetting a healthy store
 
+> **Replaced in part.** Coordinators [no longer rank each other](#coordinators-no-longer-rank-each-other), and [fixed voters](voters.md) have replaced the vote on a copy's node.
+
 ## The problem
 
 Each of these was reproduced with real processes on 7e2e87a, one run each, on a loaded machine. The last was reproduced on 3641bd7, and was mended with the [identities](identities.md).

@@ -1,5 +1,7 @@
 # Streamed segments
 
+> **Replaced in part.** An import now [writes large segments too](import-segments.md), and a fragment that is lost in mid-stream [goes to another node at once](nodes-that-restart-in-a-save.md).
+
 ## The problem
 
 A segment was 32 MiB whatever the size of the save, and each of its ten fragments was a file, a request and two fsyncs. The benchmarks kept the user's counts of workers

@@ -1,5 +1,7 @@
 # What a restart finds on the hosts' own disks
 
+> **Replaced in part.** What other hosts' names leave in a spill folder now [goes at the run's next commit](strays.md), and not only after a week.
+
 ## The problem
 
 A scheduler that kills all of a job's processes at once, or a power cut, takes every snapshot with it. With `SHARDLINE_LOCAL_DIR` the hosts write snapshots behind the job. This page is about finding them again.

@@ -1,5 +1,7 @@
 # The pump, loans and huge pages
 
+> **Replaced in part.** [TLS on every link](encrypted-by-default.md) has replaced the tags, and a worker with a device [takes loans too](a-kept-clone.md#restores).
+
 **Problem.** A restore from a peer reached a quarter of raw TCP's rate. Each payload was gathered, tagged, sent, received, tagged again and checksummed in separate passes, each with its own hand-over to a thread.
 A restore from the host's own memory copied every byte twice, and new shared memory came in small pages.
 

@@ -1,5 +1,7 @@
 # The stored tree
 
+> **Replaced in part.** An object's NumPy arrays are [no longer filled in place](as-with-pytorch-s-files.md), and values that differ between ranks have [a rule of their own](values-that-differ.md).
+
 ## The problem
 
 A checkpoint had only dotted names. A restore rebuilt the state's form from those and from a fresh object, which differs from a used one: an optimizer has no moments,

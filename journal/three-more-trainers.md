@@ -1,5 +1,7 @@
 # Adapters for Lightning, DeepSpeed and Transformers
 
+> **Replaced in part.** DeepSpeed's state now goes [through its own code](trainers-own-code.md), the store [spares Transformers' best step](sparing-a-trainers-steps.md), and Lightning [loads in its own order](keeping-lightning-s-contract.md).
+
 The manual said that DeepSpeed and Transformers could have no adapter, and Lightning's was 130 lines to copy. The first verdict had looked only at DeepSpeed's checkpoint engine, which does see
 nothing but opaque partitions. The optimizer itself knows where each parameter lies.
 

@@ -1,5 +1,7 @@
 # TLS on threads
 
+> **Replaced in part.** TLS is now [on by default](encrypted-by-default.md), and uses the OpenSSL inside `cryptography` in place of the system's.
+
 **Problem.** With TLS, one agent took 0.6 GB/s from its peers and one node 0.55 GB/s of a save, where a link of 25 Gbit/s needs 3.1. Python's `ssl` moves one record of 16 KiB in each call.
 On the event loop that holds a process to one core, and on threads each record queues for the GIL, which [was slower still](security.md#tls).
 

@@ -1,5 +1,7 @@
 # Repair, scrub and garbage at the real size
 
+> **Replaced in part.** [A mark](room-and-spread.md#two-fragments-of-a-stripe-on-one-disk) has replaced seniority as the rule for which copy may be deleted.
+
 All figures here are from a shared machine of 32 cores with a load average of 60 to 170, so CPU times are high and wall times mean little.
 
 ## Repair

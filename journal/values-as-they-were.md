@@ -1,5 +1,7 @@
 # Values come back as they were, or are refused
 
+> **Replaced in part.** A `Counter` now [comes back with its keys](the-stored-tree.md), optimizers go [by name](optimizers-by-name.md), and low-bit optimizers [are saved](keyed-values.md#low-bit-optimizers).
+
 **Problem.** The encoder asked `isinstance`, so a namedtuple came back as a tuple, an `IntEnum` as an int and a `Counter` as a dict. `MultiStepLR` keeps
 its milestones in a `Counter`, and optax its state in namedtuples. The program would fail long after the restore, or not at all.
 

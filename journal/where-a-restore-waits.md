@@ -1,5 +1,7 @@
 # Where a restore and a commit wait
 
+> **Replaced in part.** The first limit that this page names was wrong: it is [the number of requests](fewer-requests.md#the-earlier-cause-was-wrong), and not the bytes under way.
+
 **Problem.** After [the pump](the-pump.md) and [the work on disks](disks-at-their-speed.md), a cold restore from nodes still had about DCP's speed, and seemed to be 7 to 11% slower than in 2346c71. Nobody had found what limits it.
 
 The trials ran on machines with 32 quiet cores, and each sitting had another machine. They use the layout of `benchmarks/peers.py` in NumPy, 4.26 GB from 16 ranks to 12 on two hosts, and compare every byte.

@@ -1,6 +1,6 @@
 # Whom a recovery believes
 
-[Fixed voters](voters.md) have replaced this design.
+> **Replaced.** Nodes no longer outvote each other's terms, and `recover` goes by a quorum of [fixed voters](voters.md).
 
 [Five sweeps](history-checker.md#five-more-sweeps) left five seeds open in recovery and elections. We replayed four of them on the source of their sweeps, where they failed again, and then with only the fixes added, where they passed.
 Seed 10112037 was not replayed, since its fix draws a random number and so changes the story. The options below were reasoned about, and only the chosen ones were built.

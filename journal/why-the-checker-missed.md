@@ -1,6 +1,6 @@
 # Why the history checker missed the silent losses
 
-The [history checker](history-checker.md) ran thousands of faults without a violation. Then people who tried ordinary mistakes found wrong bytes, lost runs and
+The [history checker](history-checker.md) ran thousands of faults without a violation. Then testers who tried ordinary mistakes found wrong bytes, lost runs and
 silent failures, all on 3641bd7. This page explains the gap. It comes from reading the checker's workload and judge at that commit, by somebody who wrote none of the store.
 
 **The checker mistreated the machines and never the interface.** Its programs were correct, its operator was correct, and its judge

@@ -1,6 +1,6 @@
 # Dead nodes and full disks must not stop a new leader
 
-[Fixed voters](voters.md) have replaced this design.
+> **Replaced.** The changing list of witnesses and its small quorums have given way to [fixed voters](voters.md).
 
 ## The problem
 

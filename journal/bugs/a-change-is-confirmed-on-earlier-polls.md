@@ -1,5 +1,7 @@
 # A leader confirmed a change on polls from before it was witnessed
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 A reader of [an earlier fix](old-leader-still-confirms-a-commit.md) suspected this of an operator's changes and of the list of witnesses. The simulator showed both, and a commit too.
 
 **How it showed.** A coordinator on a copy of the etcd was elected, and waited for nodes. It got half of them, and began, while the old leader's record was on its way to the other half. The old leader confirmed the commit or the `keep`, or finished making its half the quorum. The successor never saw that, and committed too.

@@ -1,5 +1,7 @@
 # The advised copy back cost the archive's work
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **How it showed.** An independent tester found it on real processes. A store went away at step 300. A job in the archive rewound to 100 and committed up to 130. The operator copied 130 back, as the refusal said. The job resumed from 300, and three commits later no store had 110 to 130.
 
 **Cause.** A copy that was added below the latest counted as a step that the run had gone on from. An earlier fix had brought that in.

@@ -1,5 +1,7 @@
 # A copy undoes the release of a lost step
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 Found by an independent tester.
 
 **How it showed.** A job saved a step with the archive as its store. The step was copied back to the first store, and there it was kept, lost and given up. An operator released the archive's copy with `keep --undo`, and the job's next copy kept it again.

@@ -1,5 +1,7 @@
 # A step that was fetched back made the archive refuse the job
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **Who found it.** An independent tester, on real processes. The released code lets that job in.
 
 **How it showed.** A run at step 50 was rewound to 10. Step 20 was then copied back from the archive, and the next job's constructor said that the run did not continue the archive's.

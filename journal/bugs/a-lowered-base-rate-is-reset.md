@@ -1,6 +1,6 @@
 # A base rate that the program had lowered was reset
 
-[One rule](../values-that-differ.md) has since replaced what this page describes.
+> **Replaced in part.** A restore no longer works out a rank's role. A value that differs [goes to its own rank or group, or is refused](../values-that-differ.md).
 
 **Who found it.** A developer, while comparing the old code with [another fix](a-module-of-another-stage-causes-a-refusal.md). No release had it.
 

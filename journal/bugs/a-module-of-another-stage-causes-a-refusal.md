@@ -1,6 +1,6 @@
 # A stage that reads another's module is refused its own plain values
 
-[One rule](../values-that-differ.md) has since replaced what this page describes.
+> **Replaced in part.** A restore no longer works out a rank's role. A value that differs [goes to its own rank or group, or is refused](../values-that-differ.md).
 
 **Who found it.** It was a lead in [the long checks](../checks/faults-on-68592f9c.md), and a developer showed it on real processes.
 

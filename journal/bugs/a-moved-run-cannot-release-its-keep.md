@@ -1,5 +1,7 @@
 # A moved run could not release a kept step in its archive
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **Who found it.** An independent tester, on real processes. No release had it.
 
 **How it showed.** A run was moved by `copy` at a kept step, which then reached its archive. After `keep --undo` and a new save of that step, `close` raised.

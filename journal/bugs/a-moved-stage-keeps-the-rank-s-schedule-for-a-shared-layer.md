@@ -1,6 +1,6 @@
 # A moved stage keeps the rank's schedule for a layer that both stages train
 
-[One rule](../values-that-differ.md) has since replaced what this page describes.
+> **Replaced in part.** A restore no longer works out a rank's role. A value that differs [goes to its own rank or group, or is refused](../values-that-differ.md).
 
 Found by an independent tester.
 

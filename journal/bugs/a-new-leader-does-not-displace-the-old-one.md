@@ -1,5 +1,7 @@
 # A new leader did not make sure that the old one could not go on
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 Testers of [the fix for two leaders](two-leaders-give-a-stale-latest.md) found the first case, and suspected the next two. The simulator showed all four.
 
 **How it showed.** In the first two, the successor is on a copy of the etcd.

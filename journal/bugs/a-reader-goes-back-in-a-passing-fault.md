@@ -1,5 +1,7 @@
 # A reader of `"held"` gets the last commit in a passing fault
 
+> **Replaced in part.** A reader of `"held"` now [waits or raises](../held-is-known-or-refused.md), however long the fault lasts.
+
 This bug is fixed for short faults, and **open for longer ones.** It showed in the simulator when the history checker's excuse for readers was deleted.
 
 **How it showed.** A job held step 2 in a bucket. A reader with `timeout=15` got step 1 if the storage was full for a second as it joined, if it was cut off from the job for 16 s, or if the job's hosts were paused for 24 s.

@@ -1,5 +1,7 @@
 # A reader's wait keeps a restart's minute from reaching the next leader
 
+> **Replaced in part.** The record [no longer counts silence](../held-only-when-known.md#the-record-counts-no-silence).
+
 An independent tester found it in a record of jobs, readers and `flush` under repeated changes of leader. A restart there waited 161 s for holders that were all dead. The release waits only 10 s for silent holders, so it does not have this.
 
 **How it shows.** All hosts of a job that took snapshots are lost. A restart waits 38 s in a folder, and is then lost with its coordinator. The next restart should go on with that count, and by itself it waits 26 s. If one read-only launch has waited beside the first restart, it waits 60 s. So with an evaluator or a `flush` at hand, each change of leader can cost up to a minute again. The restart still gets the right step.

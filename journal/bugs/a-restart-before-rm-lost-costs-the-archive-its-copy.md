@@ -1,5 +1,7 @@
 # A restart between `rewind` and `rm --lost` cost the archive its only copy
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **Who found it.** It was a lead in [the long checks](../checks/faults-on-68592f9c.md), and a developer showed it on real processes.
 
 **How it showed.** A store lost step 20, which its archive had. `rm --lost` refused, since a dead job might have left a snapshot, and advised a rewind to an intact step. The job restarted after the rewind to step 10, before the second `rm --lost`. The archive took its step 11 and retired step 20.

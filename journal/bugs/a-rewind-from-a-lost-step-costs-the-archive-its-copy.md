@@ -1,5 +1,7 @@
 # A rewind from a lost step cost the archive its only copy
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 An independent tester found it.
 
 **How it showed.** A store lost its latest step, which its archive had. `rm --lost` refused, since the dead job might have left a snapshot, and advised a rewind first. After both, the restart's copies retired that step in the archive, in silence.

@@ -1,5 +1,7 @@
 # A rewind to a copy forgot what had led to it
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 This was a known gap in the rule of descent.
 
 **How it showed.** A step was copied in below the latest, and the run was rewound to it. The archive, whose latest was that step's ancestor, refused the job.

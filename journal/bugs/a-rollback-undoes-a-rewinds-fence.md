@@ -1,5 +1,7 @@
 # A rollback of the catalog undid the fence of a rewind
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 A reader of [the fix for a rewind in an empty run](rewind-in-an-empty-run-spares-the-old-job.md) suspected it, and the simulator showed it, also for a rewind to the latest step.
 
 **How it showed.** While no disk took writes, a new job called `restore(state, rewind=True)`, which returned. The catalog was then put back. Nobody noticed, the older job's snapshot was rescued, and the next start resumed from the step that the rewind had discarded.

@@ -1,5 +1,7 @@
 # After a rewind, a save replaced a kept step
 
+> **Replaced in part.** After a rewind the save no longer fails, since [the kept step makes way](../a-kept-step-makes-way.md).
+
 **How it showed.** A reader of the manual listed it as a documented loss. On real processes, step 2 was kept, the run was rewound to 1, and the job's new step 2 deleted the kept one.
 
 **Cause.** A rewind lifted the protection of every step that it went past, unless that was kept again afterwards.

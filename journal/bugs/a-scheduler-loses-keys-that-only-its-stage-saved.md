@@ -1,6 +1,6 @@
 # A scheduler loses the keys that only its stage saved
 
-[One rule](../values-that-differ.md) has since replaced what this page describes.
+> **Replaced in part.** A restore no longer works out a rank's role. A value that differs [goes to its own rank or group, or is refused](../values-that-differ.md).
 
 Found by an independent tester.
 

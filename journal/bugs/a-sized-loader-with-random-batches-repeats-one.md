@@ -1,5 +1,7 @@
 # A loader with a length and random batches repeats one under Lightning
 
+> **Replaced in part.** These cases are now judged by [one comparison with Lightning's own files](../lightning-beside-its-files.md).
+
 **This is open.** A developer found it while comparing loaders with the release.
 
 **How it shows.** The user's own loader has four batches, and counts after its `yield`. A job that stops after two and resumes trains on 0, 1, 1 and 2. The release and Lightning's own files do the same.

@@ -1,5 +1,7 @@
 # An archive deleted kept steps that nobody had released
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **Who found it.** An independent tester, on real processes. The case of `rm --lost` was a known issue.
 
 **How it showed.** The archive retired the only copy of a kept step after each of these:

@@ -1,5 +1,7 @@
 # An archive guesses the mark of a lost step
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 Found by an independent tester.
 
 **How it showed.** An archive spared a step, or kept it for `keep_every`. An operator kept the step in the first store, which lost it before the job's next copy. After a rewind, a new save replaced the archive's copy without an error. A Transformers Trainer that went on in the archive released and retired such a step.

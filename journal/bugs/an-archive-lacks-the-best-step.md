@@ -1,5 +1,7 @@
 # An archive lacks a best step that fell between two copies
 
+> **Replaced in part.** An archive now [gets every kept or spared step](../archives-in-doubt.md).
+
 This is open. The attempt below [cost an archive its latest commit](earlier-steps-fill-the-archive.md), so it now applies only to steps of which the archive has some try. A late `keep` does reach those.
 
 **Who found it.** The author of [an earlier fix](an-archive-retires-the-best-step.md), by reading.

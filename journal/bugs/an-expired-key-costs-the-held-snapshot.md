@@ -1,5 +1,7 @@
 # A key that expires costs the held snapshot, though the restart has a good one
 
+> **Replaced in part.** On other hosts too, [the restart now uploads the snapshot](../uploading-for-a-refused-host.md).
+
 An independent tester found it on real processes, with a proxy before MinIO that told two keys apart by the region in their signatures.
 
 **How it shows.** Step 1 is committed in a bucket. The job's key expires, so every request gets 400 `ExpiredToken`, and step 50 is then held. The workers die, and restart on the same two hosts with a new key. All agents live. The restore waits 305 s, warns that an agent "answers, but has not found the leader for 300 s", and gives step 1.

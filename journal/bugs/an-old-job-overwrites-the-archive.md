@@ -1,5 +1,7 @@
 # An old job with `overwrite` deleted its successor's commits in the archive
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 An independent tester found this.
 
 **How it showed.** The first site was paused, and a job went on in the archive. When the first job woke, its steps 11 to 13 replaced the successor's 20 to 40.

@@ -1,5 +1,7 @@
 # An older step does not say how many replicas shared a loader's rows
 
+> **Replaced in part.** This is now [a limit that DCP has too](../as-with-pytorch-s-files.md), and no longer an open bug.
+
 Found by an independent tester.
 
 **How it showed.** 2221d449 saved a `StatefulDataLoader` on two tensor-parallel ranks. A job with two replicas of two ranks resumed it, and got the count of rows unchanged, with no warning.

@@ -1,5 +1,7 @@
 # An evaluator on a thread of each rank failed the job's saves, and so stopped it
 
+> **Replaced in part.** The leader no longer compares counts of other objects' restores, since [tries are ordered](../ordering-tries.md).
+
 A tester of the clients found this, as `background_evaluator_kills_the_job`. Commit 9c4015d did not have it.
 
 **How it showed.** A thread of each rank restored through a read-only Checkpointer of all ranks. Every save between two ranks' ends of one restore failed with "could mix two tries", and after two of those `save` raised.

@@ -1,5 +1,7 @@
 # Open in part: two leaders committed after changes that the change mark missed
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 The developer of [the mark](successor-overlooks-a-change-of-witnesses.md) suspected these, and a developer of the leader showed them in the simulator. A tester of the operator's tools found the second on real processes too. In each, a successor is started on a copy of the etcd under the same URL while the old leader runs, and is paused just as it begins.
 The tests are in `tests/simulation/cases/test_unmarked_changes.py`.
 

@@ -1,5 +1,7 @@
 # Clearing away a fetched copy deleted the archive's only one
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **Who found it.** An independent tester, on real processes.
 
 **How it showed.** A run had moved to a new store. Somebody fetched a kept step from the archive, and later freed the room with `keep --undo` and `rm`. The job's next copy deleted the step in the archive. No release had this.

@@ -1,5 +1,7 @@
 # `close` returned although the archive lacked the last commit
 
+> **Replaced in part.** `close` no longer trusts its memory of the last copy, but [looks at the archive](../archives-in-doubt.md).
+
 **Who found it.** A developer, when the control of another test failed in 2 runs of 12.
 
 **How it showed.** A job with an archive committed step 1, which was archived. Its folder was put back to before that commit, and the job committed step 3. `close` returned, and the archive had only step 1. If two steps were lost in place of one, `close` raised. On real processes, commit 2221d449 archived step 3 in both cases, so this is a regression. With a backup from after the job's first commit, it showed in 2 runs of 32.

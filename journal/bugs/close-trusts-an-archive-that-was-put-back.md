@@ -1,5 +1,7 @@
 # `close` trusts an archive that was put back
 
+> **Replaced in part.** `close` no longer trusts its memory of the last copy, but [looks at the archive](../archives-in-doubt.md).
+
 **Who found it.** An independent tester.
 
 **How it showed.** The hosts had archived a job's last commit. The archive's folder was then put back to an earlier backup while the job lived. `close` returned, and the archive lacked that commit. If the job committed once more, the archive caught up.

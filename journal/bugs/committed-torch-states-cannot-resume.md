@@ -1,5 +1,7 @@
 # PyTorch state that grows or has an order did not come back
 
+> **Replaced in part.** [The stored tree](../the-stored-tree.md) has replaced the outlines.
+
 This covers `committed_torch_states_cannot_resume` and `torch_objects_come_back_altered`, which the review of 9c4015d and a tester of the clients found.
 
 **How it showed.** LBFGS, a per-channel observer and growing extra state all committed, and the restore into fresh objects raised. An object's `OrderedDict` lost its order, and an optimizer's entries lost integer keys and empty dicts.

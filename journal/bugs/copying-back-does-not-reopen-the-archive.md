@@ -1,5 +1,7 @@
 # Copying the archive's latest step back did not let the job in
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **How it showed.** An independent tester had step 30 in the first store, and a job's step 20 in the archive. After copying 20 back, the job was still told to copy it back.
 
 **Cause.** The target took the source's id only if the copy became its latest.

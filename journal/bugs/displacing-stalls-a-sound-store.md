@@ -1,5 +1,7 @@
 # Open in part: displacing the last leader stalled a store that had no other
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 Found by a tester of [that fix](a-new-leader-does-not-displace-the-old-one.md) and [its neighbour](a-change-is-confirmed-on-earlier-polls.md), which had caused all of this (`full_disks_and_dead_nodes_stop_the_next_leader`, `woken_leader_stalls_its_successor_for_good`, `keep_never_succeeds_on_slow_links`).
 
 **How it showed, and the causes.**

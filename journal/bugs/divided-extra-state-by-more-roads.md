@@ -1,5 +1,7 @@
 # A rank lost its own key of divided extra state, or got the others'
 
+> **Replaced in part.** Ranks no longer compare what they hold of divided extra state, since [the stored tree](../the-stored-tree.md) says who saved what.
+
 A tester of [the fix for divided extra state](resharded-extra-state-goes-stale.md) found this. **A part of it is open.**
 
 **How it showed.** A key that began as None and was saved as a dict was gone after a restore on more ranks. If a list had gained a tensor, all ranks got all keys.

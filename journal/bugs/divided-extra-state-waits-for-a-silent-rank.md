@@ -1,5 +1,7 @@
 # Ranks that had divided extra state got all its keys if a further rank was silent
 
+> **Replaced in part.** Ranks no longer compare what they hold of divided extra state, since [the stored tree](../the-stored-tree.md) says who saved what.
+
 A tester of [the fix for divided extra state](resharded-extra-state-goes-stale.md) found this. **Other roads to the same fault are open.**
 
 **How it showed.** Two of three ranks held one key each, and the third did not fill the model. The two waited a minute, and then got both keys.

@@ -1,5 +1,7 @@
 # A drain let nodes go under the commit of a parked snapshot
 
+> **Replaced in part.** A stranded snapshot [is no longer parked](../no-parking.md), so the mechanism that this page mends is gone.
+
 Found by a tester of [the fix that parks snapshots](stranded-snapshot-is-freed-unsaved.md), which caused it (`drain_lets_go_under_a_parked_commit`).
 
 **How it showed.** Two drains ended while the commit of a parked snapshot was being recorded. The step became the run's latest, and could not be read.

@@ -1,5 +1,7 @@
 # Earlier steps filled an archive, and no later commit got in
 
+> **Replaced in part.** An archive now [gets every kept or spared step](../archives-in-doubt.md).
+
 **Who found it.** An independent tester, on real processes. No release had it.
 
 **How it showed.** An archive had room for 8 steps, and a trainer spared 12. `close` filled the archive with them. The next job's commit did not fit, and its `close` raised.

@@ -1,5 +1,7 @@
 # Extra state of only empty dicts was lost if the ranks had built it in different orders
 
+> **Replaced in part.** [The stored tree](../the-stored-tree.md) has replaced the outlines.
+
 A tester of the fixes found this. [An earlier fix](four-leads-on-nested-states.md) had caused it. **A part of it is open.**
 
 **How it showed.** Two ranks saved `{"code": {}, "math": {}}`. A fresh `{}` stayed empty, and a fresh None or a grown dict was refused.

@@ -1,5 +1,7 @@
 # A restore that raised discarded the held snapshot
 
+> **Replaced in part.** A restore [no longer discards snapshots](../a-restore-only-reads.md) unless it rewinds, so the store need not know whether it has returned.
+
 **How it showed.** In the review of 9c4015d (`failed_restore_discards_held_snapshot`), step 50 was held, and every rank asked for a name that the checkpoint lacked. The error ended the job, and the restart got step 1.
 
 **Cause.** The leader discarded the snapshots when it chose the step, before any rank had compared its state with the checkpoint.

@@ -1,5 +1,7 @@
 # Four states that 9c4015d treated otherwise
 
+> **Replaced in part.** [The stored tree](../the-stored-tree.md) has replaced the outlines.
+
 A tester of the clients suspected these, and tests confirmed them. **Two are open,** and both are loud.
 
 **Extra state of only empty dicts took another rank's form.** An outline's key depends on the names of its leaves, and these had none, so the ranks' outlines collided and each save warned. The key now depends on the form. Ranks with different forms keep their fresh ones.

@@ -1,5 +1,7 @@
 # Freeing memory during an overlapped copy crashed the trainer
 
+> **Replaced in part.** Torch's methods are no longer wrapped. The copy [catches the fault](../overlap-without-guesses.md#on-the-host) instead.
+
 This covers `freed_storage_crashes_an_overlapped_save` and `share_memory_crashes_an_overlapped_save`, which the review of 9c4015d found.
 
 **How it showed.** `untyped_storage().resize_(0)`, `share_memory_()` or sending a tensor to another process gave SIGSEGV in the copy thread.

@@ -1,5 +1,7 @@
 # A host that had gone still counted as asking to park
 
+> **Replaced in part.** A stranded snapshot [is no longer parked](../no-parking.md), so the mechanism that this page mends is gone.
+
 Found by a tester of [the fix that parks sooner](snapshot-is-parked-too-late.md), which caused it (`second_try_is_blocked_by_a_gone_host`, `restart_waits_two_minutes_for_parked_parts`).
 
 **How it showed.** A host's agent was stopped after it had parked its part. The parked parts then gave way to full disks, and the snapshot was lost when the memory was needed, though another host had the mirror.

@@ -1,5 +1,7 @@
 # A snapshot that a rollback had discarded was committed a minute after its worker hung up
 
+> **Replaced in part.** A restore [no longer discards snapshots](../a-restore-only-reads.md) unless it rewinds, so the store need not know whether it has returned.
+
 Found by a tester of [the fix that keeps such a worker's pin](reconnect-drops-the-pin.md), which caused it (`hung_up_rollback_is_undone`).
 
 **How it showed.** A job's own restore returned, the send of that news failed, and the job died before it had connected again. A restart over a minute later resumed from the discarded snapshot.

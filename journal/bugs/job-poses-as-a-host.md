@@ -1,5 +1,7 @@
 # A job that knows a launch's name can pose as one of its hosts
 
+> **Replaced in part.** Teams can now each have [a token for their own runs](../run-tokens.md), so this holds only among jobs that share a token.
+
 **This is open.** It cannot be closed while all jobs share one credential.
 
 **How it showed.** A tester of the fixes to the catalog suspected it. In the simulator, another job replaces a held mirror with `BeginMirror` and `PutMirror`. The part's own host is lost, the rescue commits the forged bytes, and the restart restores them.

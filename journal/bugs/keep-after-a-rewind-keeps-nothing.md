@@ -1,5 +1,7 @@
 # `keep` confirmed a step that a rewind had passed, and its bytes were then replaced
 
+> **Replaced in part.** A rewind [no longer lifts the protection](a-save-replaces-a-kept-step.md) of any step that an operator has kept.
+
 **How it showed.** The review of 9c4015d rewound a run to step 1, and kept step 3 to study it. `keep` said that the step was kept until `--undo`. The job trained step 3 again, and the old bytes were deleted.
 
 **Cause.** A rewind lets a job replace the kept steps that it goes past, and the record did not say whether a step was kept before the rewind or after it.

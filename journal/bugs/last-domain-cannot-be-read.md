@@ -1,5 +1,7 @@
 # Open in part: the last of three domains could not be read
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 **How it showed.** The tester of [the fix for two leaders](two-leaders-give-a-stale-latest.md) committed a step while one of three domains was dead, and killed a second. The step was whole, but restores timed out, and `recover --force` reported success and changed nothing (`last_domain_cannot_be_read`). That fix had caused this.
 
 **Cause.** The two silent domains could be serving a successor on a copy of the etcd. A forced quorum needed two domains.

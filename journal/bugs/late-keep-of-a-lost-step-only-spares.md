@@ -1,5 +1,7 @@
 # The only copy of a kept step is merely spared in the archive
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **Who found it.** An independent tester.
 
 **How it showed.** An operator kept a step that the archive had. The store lost it before any job had brought the mark there, and the operator gave it up with `rm --lost`. The archive then listed its copy as spared for a trainer, and lost it in two ways.

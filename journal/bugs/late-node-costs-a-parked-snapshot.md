@@ -1,5 +1,7 @@
 # A node that returned later than the hosts cost a parked snapshot
 
+> **Replaced in part.** A stranded snapshot [is no longer parked](../no-parking.md), so the mechanism that this page mends is gone.
+
 Found by a tester of [the fix that parks snapshots](stranded-snapshot-is-freed-unsaved.md). It is fixed only in part.
 
 **How it showed.** One node was down for 45 s as the hosts that had been cut off returned. The restart resumed from the last commit, though that node came back intact.

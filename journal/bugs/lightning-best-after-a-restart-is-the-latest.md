@@ -1,5 +1,7 @@
 # After a restart, Lightning's "best" was the latest step
 
+> **Replaced in part.** The example's strategy has become an adapter, in which [a path has a pointer and a program's own saves are files](../keeping-lightning-s-contract.md).
+
 A tester of the fixes found this, as `lightning_best_after_a_restart_is_the_latest`.
 
 **How it showed.** With the example's strategy, a job resumed, finished, and tested `ckpt_path="best"`. It loaded step 6 with no warning, though the best was step 2, from before the restart.

@@ -1,5 +1,7 @@
 # The Lightning example tested the latest step in place of the best weights
 
+> **Replaced in part.** The example's strategy has become an adapter, in which [a path has a pointer and a program's own saves are files](../keeping-lightning-s-contract.md).
+
 A tester of the clients found this.
 
 **How it showed.** The best checkpoint had been saved with `save_weights_only`, and `trainer.test` on its path ran on the run's latest step.

@@ -1,5 +1,7 @@
 # A loader gets no state if the model has estimated its steps
 
+> **Replaced in part.** These cases are now judged by [one comparison with Lightning's own files](../lightning-beside-its-files.md).
+
 An independent tester found this. It is open, and no fix has been tried. The release 2221d449 and Lightning's own files have it too.
 
 **How it shows.** `configure_optimizers` reads `trainer.estimated_stepping_batches`, as for `OneCycleLR`. After a resume, a loader with a `state_dict` of its own begins again without a warning. A `StatefulDataLoader` is exact.

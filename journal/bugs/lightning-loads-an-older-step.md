@@ -1,5 +1,7 @@
 # The Lightning example loaded an older step than was last saved under the path
 
+> **Replaced in part.** The example's strategy has become an adapter, in which [a path has a pointer and a program's own saves are files](../keeping-lightning-s-contract.md).
+
 A tester of the fixes found this.
 
 **How it showed.** A path got a full save and later only the weights, and a new process tested the full one. An evaluator kept getting the step that a path had at its first load.

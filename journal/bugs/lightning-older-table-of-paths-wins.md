@@ -1,5 +1,7 @@
 # The Lightning example mistook what a path stands for and failed in a read-only folder
 
+> **Replaced in part.** The example's strategy has become an adapter, in which [a path has a pointer and a program's own saves are files](../keeping-lightning-s-contract.md).
+
 A tester of [the fix for paths](lightning-loads-an-older-step.md) found these. That fix had caused the first and the last.
 
 **How it showed.** A job tested an older checkpoint, resumed from the latest, and then got step 2 for a path that had step 4. A rank died before a full save to a path that had newer weights, and the next job got an older step instead of those weights. And a relative path or a link to what `ModelCheckpoint` had saved was not found. Every full save raised if its folder was on a read-only file system.

@@ -1,5 +1,7 @@
 # A second Lightning save replaced the step that another path named
 
+> **Replaced in part.** The example's strategy has become an adapter, in which [a path has a pointer and a program's own saves are files](../keeping-lightning-s-contract.md).
+
 **How it showed.** A tester of the clients ran `fit`, saved `end.ckpt`, tested the best checkpoint and saved again under another path. The final weights were gone, and `end.ckpt` gave the best step's.
 
 **Cause.** The example's strategy saves as the step `global_step`, which a load for `test` does not change.

@@ -1,5 +1,7 @@
 # Lightning's `test` after `fit` loaded the step before the best
 
+> **Replaced in part.** The example's strategy has become an adapter, in which [a path has a pointer and a program's own saves are files](../keeping-lightning-s-contract.md).
+
 A tester of the clients found this, as `lightning_tests_the_step_before`.
 
 **How it showed.** With the example's strategy, `trainer.test(ckpt_path="best")` loaded step 3 after a `fit` that had saved steps 3 and 6, and gave no warning.

@@ -1,5 +1,7 @@
 # The Lightning example loaded an older step for another spelling of a path
 
+> **Replaced in part.** The example's strategy has become an adapter, in which [a path has a pointer and a program's own saves are files](../keeping-lightning-s-contract.md).
+
 A tester of [the fix for tables of paths](lightning-older-table-of-paths-wins.md) found this. Commit 12cfd57 had it too.
 
 **How it showed.** A job saved step 1 as `a` and step 2 under the absolute path of `a`. A load of `a` gave step 1.

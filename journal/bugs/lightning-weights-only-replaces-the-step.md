@@ -1,5 +1,7 @@
 # Lightning's weights-only checkpoint replaced the full one
 
+> **Replaced in part.** The example's strategy has become an adapter, in which [a path has a pointer and a program's own saves are files](../keeping-lightning-s-contract.md).
+
 **How it showed.** A tester of the clients added a second `ModelCheckpoint` with `save_weights_only`. It replaced each full step, and the job could not resume.
 
 **Cause.** The example's strategy saved every checkpoint as its step of the one run.

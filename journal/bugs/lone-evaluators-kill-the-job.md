@@ -1,5 +1,7 @@
 # Evaluators that read alone, on a thread of each rank, failed the job's saves
 
+> **Replaced in part.** The leader no longer compares counts of other objects' restores, since [tries are ordered](../ordering-tries.md).
+
 A tester of the fixes found this, as `lone_evaluators_kill_the_job`. Commit cc5024c did not have it.
 
 **How it showed.** A thread of each rank restored now and then through a reader with `world_size=1`. If one rank came to its saves half a second late, most saves failed with "could mix two tries", and the job stopped.

@@ -1,5 +1,7 @@
 # After the loss of a server with most of the nodes, `status` was silent and `drain` hung
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 **How it showed.** A tester of the operator's tools lost the large server of a store with 4, 1, 1 and 1 disks. `status` found nothing wrong, `drain` never ended, and after a restart of the coordinator no save committed.
 
 **Cause.** The list of witnesses changes, and a new term commits, only with half of the witnesses by name. `no_failover` asked only whether a new leader could begin, which goes by domains. `drain` heard of the witnesses only if they stopped this leader's saves.

@@ -1,5 +1,7 @@
 # A new leader took an evaluator's old restores for recent ones
 
+> **Replaced in part.** The leader no longer compares counts of other objects' restores, since [tries are ordered](../ordering-tries.md).
+
 **How it showed.** A developer tried [the check for rollbacks](rollback-by-a-reader-mixes-two-tries.md) across a change of leader, in a job in which one rank had once read alone. Three things went wrong.
 
 - That old read cancelled a later rollback, and a step committed with two tries.

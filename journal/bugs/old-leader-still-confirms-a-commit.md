@@ -1,5 +1,7 @@
 # An old leader still confirmed a commit, which was lost
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 **How it showed.** The tester of [the fix for two leaders](two-leaders-give-a-stale-latest.md) cut a leader off with two of four nodes that could not store records, let a successor begin on another etcd, and mended the disks. The old leader confirmed a step that the successor never had (`old_leader_still_confirms_a_commit`).
 
 **Cause.** The leader ruled a successor out only when a commit or a change of the witnesses began. That left three ways.

@@ -1,5 +1,7 @@
 # One extra read on a slow rank fails every later save
 
+> **Replaced in part.** The leader no longer compares counts of other objects' restores, since [tries are ordered](../ordering-tries.md).
+
 **This bug is partly open.** Commit cc5024c did not have it.
 
 **How it shows.** A tester of the fixes had both ranks evaluate after each save, on the main thread, through readers with `world_size=1`. Rank 0 came to its saves 2 s late, and once read twice. The next save failed, and so did all later ones. No call raised, and the job trained on with nothing saved.

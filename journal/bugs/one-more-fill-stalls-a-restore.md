@@ -1,5 +1,7 @@
 # One more `fill` on one rank stalled a restore for a minute
 
+> **Replaced in part.** Ranks no longer compare what they hold of divided extra state, since [the stored tree](../the-stored-tree.md) says who saved what.
+
 A tester of [the fix for divided extra state](resharded-extra-state-goes-stale.md) found this, which that fix had caused. **A part of it is open.**
 
 **How it showed.** After a change of the world size, one rank filled an average of the weights before all filled the model. It then waited for a minute.

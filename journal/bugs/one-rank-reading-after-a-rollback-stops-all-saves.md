@@ -1,5 +1,7 @@
 # One rank's read stopped all saves, beside an open reader that all ranks have used
 
+> **Replaced in part.** The leader no longer compares counts of other objects' restores, since [tries are ordered](../ordering-tries.md).
+
 A tester of the fixes found this, as `one_rank_reading_after_a_rollback_stops_all_saves`.
 
 **How it showed.** All ranks restored through a read-only Checkpointer, which stayed open. They opened a second, only rank 0 read through it, and all closed it. Every later save failed with "could mix two tries".

@@ -1,5 +1,7 @@
 # After one rank alone had read through a reader of all ranks, no save committed
 
+> **Replaced in part.** The leader no longer compares counts of other objects' restores, since [tries are ordered](../ordering-tries.md).
+
 A tester of the fixes to programs found this, as `one_rank_reading_stops_all_saves`.
 
 **How it showed.** All ranks opened a read-only Checkpointer, and only rank 0 restored. Every later save failed with "could mix two tries".

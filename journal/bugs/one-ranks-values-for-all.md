@@ -1,6 +1,6 @@
 # On another layout, every rank got one rank's plain values
 
-[One rule](../values-that-differ.md) has since replaced what this page describes.
+> **Replaced in part.** A restore no longer works out a rank's role. A value that differs [goes to its own rank or group, or is refused](../values-that-differ.md).
 
 A reader of the documents found this, and an independent tester showed it for schedulers.
 

@@ -1,5 +1,7 @@
 # An outage cost a held snapshot
 
+> **Replaced in part.** Silent holders now get [60 s, and full disks cost no snapshot](../giving-a-snapshot-up.md).
+
 Found by the review of 9c4015d. After an outage of 15 s or more, a restart resumed from an older step in silence, though every host was alive and still had the snapshot.
 
 | Cause | Scripts |

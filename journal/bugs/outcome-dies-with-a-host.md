@@ -1,5 +1,7 @@
 # Ranks waited for an outcome that only a lost host had heard
 
+> **Replaced in part.** A new leader no longer decides anew after a minute, and [tells no outcome that is in doubt](../held-only-when-known.md).
+
 **Who found it.** A reader of the documents, which admitted it.
 
 **How it showed.** The leader died, and only a host that was then lost had heard that a snapshot failed. Rank 1 had no outcome after five minutes.

@@ -1,5 +1,7 @@
 # After an overlapped save, a subclass of Tensor no longer knew `resize_`
 
+> **Replaced in part.** Torch's methods are no longer wrapped. The copy [catches the fault](../overlap-without-guesses.md#on-the-host) instead.
+
 A tester of the fixes found this, as `overlap_hides_resize_from_subclasses` and `overlap_breaks_functionalized_resize`. Commit cc5024c had neither.
 
 **How it showed.** A subclass's `__torch_function__` looked `torch.Tensor.resize_` up in a table of handlers, and found none once the process had made an overlapped save. The method could no longer be pickled. Under `torch.func.functionalize` it raised while a copy ran.

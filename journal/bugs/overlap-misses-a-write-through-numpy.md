@@ -1,5 +1,7 @@
 # An overlapped save committed a later write through NumPy or `.data`
 
+> **Replaced in part.** On a device the copy now [reads a clone](../overlap-without-guesses.md#on-a-device), which no later write can change.
+
 The review of 9c4015d listed this as inherent. **It is fixed on the host, and [open on devices](changes-that-no-call-shows.md).**
 
 **How it showed.** A program changed a few items of a parameter before the copy had ended. The save committed the new values.

@@ -1,5 +1,7 @@
 # A node that was lost or drained cost a parked snapshot
 
+> **Replaced in part.** A stranded snapshot [is no longer parked](../no-parking.md), so the mechanism that this page mends is gone.
+
 It was a known issue, left by [the fix that parks snapshots](stranded-snapshot-is-freed-unsaved.md).
 
 **How it showed.** In a store of three domains, one node was emptied, drained or down for over two minutes after some hosts had parked their parts and freed them. The other hosts returned, the commit failed, and the restart resumed from the last commit.

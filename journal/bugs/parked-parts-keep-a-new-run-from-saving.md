@@ -1,5 +1,7 @@
 # Parked parts did not give way to a run whose saves failed for lack of room
 
+> **Replaced in part.** A stranded snapshot [is no longer parked](../no-parking.md), so the mechanism that this page mends is gone.
+
 Found by a tester of [the fix that parks snapshots](stranded-snapshot-is-freed-unsaved.md), which caused it (`parked_parts_keep_a_new_run_from_saving`).
 
 **How it showed.** A dead job's parked parts took 60% of the disks. Every save of another run failed with "No space left on device", though it would have fitted twice without them.

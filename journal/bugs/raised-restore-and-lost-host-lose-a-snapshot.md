@@ -1,5 +1,7 @@
 # A restore that raised, and a lost host, cost a held snapshot
 
+> **Replaced in part.** A restore [no longer discards snapshots](../a-restore-only-reads.md) unless it rewinds, so the store need not know whether it has returned.
+
 Found by a tester of the fixes to snapshots (`raised_restore_and_lost_host_lose_a_snapshot`).
 
 **How it showed.** A job with a held snapshot called `restore` itself. The store chose the step and then went out of reach, so the call raised on every rank. The job died, and one host was lost before it could report that.

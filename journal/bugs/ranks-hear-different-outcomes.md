@@ -1,5 +1,7 @@
 # Ranks heard different outcomes of one snapshot
 
+> **Replaced in part.** A new leader no longer decides anew after a minute, and [tells no outcome that is in doubt](../held-only-when-known.md).
+
 This is fixed for a host that is silent for up to a minute, and open beyond that.
 
 **Who found it.** A reader of the documents, which admitted it.

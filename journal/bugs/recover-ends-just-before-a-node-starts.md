@@ -1,5 +1,7 @@
 # Open in part: `recover` ended just before a node started, and the store stopped again
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 Found by one failure of `test_long_dead_nodes_and_a_catalog_as_old_as_they_are_do_not_pass_for_the_store`, which is unchanged.
 
 **How it showed.** Three nodes were started together, and `recover` was run. It exited with "The catalog is lost or rolled back".

@@ -1,5 +1,7 @@
 # Open: a store of two domains needs `recover --force` after losing one
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 **How it showed.** A reader who followed the runbooks found it. One of two nodes died, a new one was added, and the dead one was drained. `drain`
 never ended, and saves failed.
 

@@ -1,5 +1,7 @@
 # Replicas that differed were saved as a blend
 
+> **Replaced in part.** Replicas are now [hashed in one pass](../comparing-in-one-pass.md), with no samples and no checked parts.
+
 **How it showed.** The review of 9c4015d changed two items in one of two replicas of 32 MiB (`replicas_saved_as_a_blend`). Five saves committed, and each restored as a tensor that neither rank had.
 
 **Cause.** Each replica writes a part of the box, and large replicas were [compared only by a sample](../comparing-copies.md).

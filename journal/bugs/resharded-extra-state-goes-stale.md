@@ -1,5 +1,7 @@
 # After a job grew, each rank got the others' extra state
 
+> **Replaced in part.** Ranks no longer compare what they hold of divided extra state, since [the stored tree](../the-stored-tree.md) says who saved what.
+
 A tester of the clients found this. Commit 9c4015d did not have it. **A part of it is open.**
 
 **How it showed.** One rank saved a counter for each expert. Two ranks resumed with one key each, and both got both. Later saves warned that the copies differ, and kept rank 0's stale one.

@@ -1,5 +1,7 @@
 # A snapshot was committed though a restore had returned, on a worker that had hung up
 
+> **Replaced in part.** A restore [no longer discards snapshots](../a-restore-only-reads.md) unless it rewinds, so the store need not know whether it has returned.
+
 Suspected by a reader of [the fix that gives snapshots back](unused-leave-to-return-costs-a-snapshot.md), and shown in the simulator by making the agent see a hang-up.
 
 **How it showed.** A job's own restore raised on rank 0 and returned on rank 1, whose connection to its agent broke just before it could say so. The leader took rank 1 for dead, and gave the snapshot back.

@@ -1,5 +1,7 @@
 # Frequent restores defeated SIGTERM and `flush`
 
+> **Replaced in part.** A restore now [ends no commit](../reads-end-no-work.md) unless it rewinds.
+
 **Who found it.** An independent tester, on real processes.
 
 **How it showed.** A job took a snapshot at each step and read it through its own Checkpointer. Its agents had 25 s of notice for a commit of 2 s, and yet the held step was lost. A `flush` neither committed nor failed.

@@ -1,5 +1,7 @@
 # A job that restores after every snapshot never commits
 
+> **Replaced in part.** A restore now [ends no commit](../reads-end-no-work.md) unless it rewinds.
+
 **Who found it.** An independent tester, on real processes.
 
 **How it showed.** A job took a snapshot at each step, and then read it, or a reference step, into a second state through its own Checkpointer. After 18 times `commit_every` nothing was committed, and nothing had warned of that.

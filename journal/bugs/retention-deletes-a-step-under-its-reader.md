@@ -1,6 +1,6 @@
 # Retention deletes a step that is being read
 
-Since this was written, [such a reader gets its pin from the leader](../leases.md).
+> **Replaced in part.** Such a reader now [gets its pin from the leader](../leases.md).
 
 This is open. In a folder or a bucket, retention can delete a step under a reader that may only read, whose restore began while the storage was full, or that is paused for ten minutes. The reader then raises `PinExpiredError`.
 

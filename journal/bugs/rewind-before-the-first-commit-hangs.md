@@ -1,5 +1,7 @@
 # A rewind before the first commit hung
 
+> **Replaced in part.** A restore [no longer discards snapshots](../a-restore-only-reads.md) unless it rewinds, so the store need not know whether it has returned.
+
 Found by a tester of the fixes to snapshots (`rewind_before_the_first_commit_hangs`).
 
 **How it showed.** A job held a snapshot, had no commit yet, and called `restore(state, rewind=True)`. The call raised after `timeout` on a healthy store, and the restart resumed from the snapshot that the job had rejected.

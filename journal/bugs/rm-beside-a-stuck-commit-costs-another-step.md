@@ -1,5 +1,7 @@
 # After `rm` beside a stuck commit, the commit retired a step within `keep_last`
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 **How it showed.** With `keep_last=4`, steps 1 to 4 and a stuck commit of step 5, an operator removed 2 and 3. Once the commit had settled, step 1 was gone too. A tester of the fixes to the servers found it. It came from [an earlier fix](stuck-commit-blocks-rm.md).
 
 **Cause.** The commit kept the choice that retention had made before the `rm`.

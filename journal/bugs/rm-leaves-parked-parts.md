@@ -1,5 +1,7 @@
 # `rm --all` left the parked parts of a run that had no commit
 
+> **Replaced in part.** A stranded snapshot [is no longer parked](../no-parking.md), so the mechanism that this page mends is gone.
+
 Found by a tester of [the fix that parks sooner](snapshot-is-parked-too-late.md), which made it likelier (`rm_cannot_free_parked_parts`).
 
 **How it showed.** A job died before its first commit, and its held snapshot was stranded and parked. `rm --all` said that the run had no checkpoint, and the nodes kept the parts.

@@ -1,5 +1,7 @@
 # `rm --lost` drops a `keep` that has yet to reach the archive
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 An independent tester found it.
 
 **How it showed.** A job archived three steps and ended. An operator kept the second, the store lost it, and the operator gave it up with `rm --lost`. Two commits later the archive had retired its copy, in silence. If a job ran between the `keep` and the `rm`, the copy stayed. An upgraded store is in the same state, since the earlier release brought no `keep` to an archive.

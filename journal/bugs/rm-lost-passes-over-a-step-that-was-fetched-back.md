@@ -1,5 +1,7 @@
 # `rm --lost` passes over a step that was fetched back
 
+> **Replaced in part.** `rm --lost` now [asks for a rewind](../archives-in-doubt.md#rm---lost-of-the-latest) in this case.
+
 An independent tester found it.
 
 **How it showed.** A store lost steps 20 and 30. An operator gave up 20, copied it back from a backup, and gave up 30. The next job resumed from step 10. If both steps were given up first, it resumed from 20. And if the only other step is one that a rewind went past, that becomes the latest. `rm` does not name the new latest step.

@@ -1,5 +1,7 @@
 # A rollback through a second Checkpointer mixed two tries at a step
 
+> **Replaced in part.** The leader no longer compares counts of other objects' restores, since [tries are ordered](../ordering-tries.md).
+
 **How it showed.** In the review of 9c4015d (`rollback_by_a_reader_mixes_two_tries`), one rank left a save out, and all rolled back through a read-only Checkpointer, as `dcp.load` does.
 At the second try, that rank's call completed the other's old save. The commit had 48 rows of each try.
 

@@ -1,5 +1,7 @@
 # A rollback kept an option that the optimizer's first step had added
 
+> **Replaced in part.** [The stored tree](../the-stored-tree.md) has replaced the hook that watched an optimizer's first step.
+
 A tester of the fixes found this. **A part of it is open.**
 
 **How it showed.** An optimizer began a count in its group at its first step. After a rollback to step 0 the moments were gone and the count stayed.

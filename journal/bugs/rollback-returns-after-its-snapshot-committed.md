@@ -1,5 +1,7 @@
 # A rollback returned on a rank after its snapshot was committed
 
+> **Replaced in part.** A restore [no longer discards snapshots](../a-restore-only-reads.md) unless it rewinds, so the store need not know whether it has returned.
+
 Found by a tester of [the fix that caused it](raised-restore-and-lost-host-lose-a-snapshot.md) (`rollback_returns_after_its_snapshot_committed`).
 
 **How it showed.** A job's own restore raised on rank 0, which exited, while the agent of rank 1 was paused for 15 s. The leader gave the held snapshot back and committed it. The restore then returned the older step on rank 1,

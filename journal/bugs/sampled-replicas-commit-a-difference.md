@@ -1,5 +1,7 @@
 # Large replicas that differed could commit
 
+> **Replaced in part.** Replicas are now [hashed in one pass](../comparing-in-one-pass.md), with no samples and no checked parts.
+
 **Who found it.** A reader of the documents, which admitted it.
 
 **How it showed.** One item differed in the second of three replicas of 20 MiB, and the save committed. What was stored was the first replica, whole.

@@ -1,5 +1,7 @@
 # A save took the arena of a snapshot that the leader counted on
 
+> **Replaced in part.** A save now [takes no arena that it has not been given back](save-overwrites-a-kept-snapshot.md).
+
 This covers `save_overwrites_the_held_snapshot`, `failed_save_costs_every_snapshot` and `save_takes_the_arena_of_a_held_snapshot`, which the review of 9c4015d found.
 
 **How it showed.** A job with three arenas in use called `save`, and died before that save was whole. The restart resumed from the last commit, though several later steps had been held.

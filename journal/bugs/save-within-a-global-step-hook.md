@@ -1,5 +1,7 @@
 # A save within a hook of all optimizers made the step raise
 
+> **Replaced in part.** [The stored tree](../the-stored-tree.md) has replaced the hook that watched an optimizer's first step.
+
 **How it showed.** A tester of the fixes saved plain SGD from a global step hook that had another after it. `step` raised "OrderedDict mutated during iteration".
 
 **Cause.** The first save of an optimizer with no state registered the hooks that watch first steps, while torch was going through its hooks.

@@ -1,5 +1,7 @@
 # The Slurm recipe never replaced a dead agent
 
+> **Replaced in part.** [`shardline run`](../outliving-the-notice.md#shardline-run) has replaced the recipe's own agent.
+
 **How it showed.** With `AGENTS=job`, a job whose agent was killed trained on for thousands of steps with nothing safe. So did a second job on a node once the first, whose agent it used, had ended (`sbatch_job_trains_on_without_an_agent`). The review of 9c4015d found it.
 
 **Cause.** deploy/slurm.sbatch started one agent, never looked at it again, and forbade the workers to start another.

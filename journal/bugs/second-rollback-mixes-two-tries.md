@@ -1,5 +1,7 @@
 # A save that had mixed two tries hid the next one that did
 
+> **Replaced in part.** The leader no longer compares counts of other objects' restores, since [tries are ordered](../ordering-tries.md).
+
 A tester of the fixes found this, as `second_rollback_mixes_two_tries` and `two_snapshots_left_out_mix_two_tries`.
 
 **How it showed.** A job rolled back through a reader of one rank in each process, after one rank had left out its save. That save failed, as it should. But after a second such rollback, or if two snapshots had been left out, the next one committed with rows of two tries.

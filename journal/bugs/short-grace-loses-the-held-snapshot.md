@@ -1,5 +1,7 @@
 # A preemption loses the held snapshot
 
+> **Replaced in part.** A job now [outlives the scheduler's notice](../outliving-the-notice.md), and a snapshot can survive [on the local disks](../the-local-disk.md).
+
 This is open. A preemption loses the held snapshot if the agents are killed before they have committed it, as with a short grace or with slow links on both hosts of a part.
 
 **Who found it.** A reader of the documents, which admitted it.

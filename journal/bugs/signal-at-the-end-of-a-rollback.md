@@ -1,5 +1,7 @@
 # A rollback that a signal ends in its last millisecond raises, and still discards the snapshot
 
+> **Replaced in part.** A restore [no longer discards snapshots](../a-restore-only-reads.md) unless it rewinds, so the store need not know whether it has returned.
+
 **This is open.** Found by a tester who aimed a timer at that moment (`signal_at_the_end_of_a_rollback`): 9 of 47 restores that raised, and 6 of 45 on 12cfd57.
 
 **How it shows.** A handler raises at the very end of a job's own restore over a held snapshot. The restart resumes from the last commit, with no warning. `close` may raise `NotSavedError`, and blame another rank.

@@ -1,5 +1,7 @@
 # Two failed sends in a restore discarded the held snapshot
 
+> **Replaced in part.** A restore [no longer discards snapshots](../a-restore-only-reads.md) unless it rewinds, so the store need not know whether it has returned.
+
 A tester once saw a held snapshot lost with no warning, after two failed sends and then a network cut. That run was not kept. This is a way to the same end, found by reading and shown in the simulator.
 
 **How it showed.** In a job's own restore, a send to the agent failed, and so did the worker's `HangingUp`. The worker connected again a second later. The store then went out of reach, so the restore raised, which must discard nothing. The restart resumed from the last commit, with no warning.

@@ -1,5 +1,7 @@
 # A slow reader of a held snapshot got an older step
 
+> **Replaced in part.** A live job now [keeps no arena for a reader](../a-census-of-the-holders.md#readers).
+
 **Who found it.** A reader of the documents, which admitted it.
 
 **How it showed.** Step 8 was held while an older snapshot was being committed. A reader that took longer than a step got step 1, or an error in a run with no commit.

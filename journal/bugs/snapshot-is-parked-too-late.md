@@ -1,5 +1,7 @@
 # A stranded snapshot was parked only once its memory was needed
 
+> **Replaced in part.** A stranded snapshot [is no longer parked](../no-parking.md), so the mechanism that this page mends is gone.
+
 It was a known issue, left by [the fix that parks snapshots](stranded-snapshot-is-freed-unsaved.md).
 
 **How it showed.** Some hosts of a dead job were cut off for over ten minutes, and the others then needed their memory. The snapshot was lost if the leader had changed at any time in between, or if a job took the memory in mid-upload.

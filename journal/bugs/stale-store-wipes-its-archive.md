@@ -1,5 +1,7 @@
 # A store that was put back deleted its archive's later steps
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **How it showed.** An independent tester brought a store back from a backup at step 10, while its archive had 100, 200 and 300. The usual job started with no warning, and three commits later the archive had 11, 12 and 13.
 
 **Cause.** The archive compared only the run's first checkpoint, which every older state of the run shares. It took any lower step for a rewind.

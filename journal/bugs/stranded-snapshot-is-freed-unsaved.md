@@ -1,5 +1,7 @@
 # A stranded snapshot was freed without being saved
 
+> **Replaced in part.** A stranded snapshot [is no longer parked](../no-parking.md), so the mechanism that this page mends is gone.
+
 It was a known issue, left by [an earlier fix](cut-off-hosts-cost-a-held-snapshot.md).
 
 **How it showed.** Two of a dead job's four hosts were cut off for eleven minutes, and the other two ran short of memory. They freed their parts, and the restart resumed from the last commit though no host was lost.

@@ -1,5 +1,7 @@
 # A user with no token got an authenticated connection by listening on a port that the store calls
 
+> **Replaced in part.** [TLS on every link](../encrypted-by-default.md) has replaced the keys and tags of this fix.
+
 This covers `stranger_on_a_dead_nodes_port` and `stranger_on_an_old_agents_port`. The review of 9c4015d found both.
 
 **How it showed.** Without TLS, a user listened on the port of a node that was down, passed the leader's handshake on to the coordinator, and kept that connection. It then removed a run with a

@@ -1,5 +1,7 @@
 # Two ranks got different steps if the undone pin was made beside a stuck commit
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 **How it showed.** The tester of [the fix for undone pins](undone-pin-gives-ranks-different-steps.md) let rank 0 restore step 1 while the commit of step 2 was stuck, and rolled the catalog back. The next leader settled step 2, and gave it to rank 1 (`stuck_commit_gives_ranks_different_steps`).
 
 **Cause.** The muster's rule took a commit for visible from the term that made it. A stuck one becomes visible in the term that settles it.

@@ -1,5 +1,7 @@
 # A successor overlooked the old leader's change of the witnesses, and both committed
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 Found by a tester's fuzzer for two leaders. Commit 12cfd57 has it too.
 
 **How it showed.** The witnesses were four of five nodes, and two of their disks were full. A successor began on a copy of the etcd, under the same URL, and was then paused or cut off. The old leader made a new list of three witnesses. The network split so that each leader had most of its own list, and the disks got room. Both confirmed commits, and one's were lost.

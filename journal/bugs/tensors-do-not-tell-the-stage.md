@@ -1,6 +1,6 @@
 # A rank's tensors do not always tell its stage
 
-[One rule](../values-that-differ.md) has since replaced what this page describes.
+> **Replaced in part.** A restore no longer works out a rank's role. A value that differs [goes to its own rank or group, or is refused](../values-that-differ.md).
 
 An independent tester found both cases. They are open, and no fix has been tried.
 

@@ -1,5 +1,7 @@
 # The archive refused a job that committed soon after a rewind
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 Two independent testers found this.
 
 **How it showed.** `close` raised, and the archive stayed at the abandoned step.

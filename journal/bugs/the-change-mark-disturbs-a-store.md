@@ -1,5 +1,7 @@
 # Open in part: the change mark disturbed a store
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 Found by a tester of [the fix that added the mark](successor-overlooks-a-change-of-witnesses.md), which caused both of these.
 
 **A job could use the mark's name** (`reserved_run_name`). Its launch overwrote the mark, and it was told that the store had forgotten it. The leader now refuses that name when a launch joins. That costs nothing.

@@ -1,5 +1,7 @@
 # A restore on the layout that saved it was refused
 
+> **Replaced in part.** A restore no longer works out a rank's role. A value that differs [goes to its own rank or group, or is refused](../values-that-differ.md).
+
 **Who found it.** An independent tester, on real processes.
 
 **How it showed.** Two stages had an object each, with plain values of their own. Rank 0 alone saved a small tensor, and both restored it. Rank 1 raised. No release had this.

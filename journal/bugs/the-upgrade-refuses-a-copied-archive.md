@@ -1,5 +1,7 @@
 # The upgrade refused a job whose archive had got its latest step from `copy`
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **Who found it.** An independent tester, on real processes. The released code lets that job in.
 
 **How it showed.** Under the release, step 20 was copied to the archive by hand, and the store later retired it. After the upgrade, the job's constructor said that its run did not continue the archive's.

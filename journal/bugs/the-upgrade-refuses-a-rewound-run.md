@@ -1,5 +1,7 @@
 # An older archive refused a run that had been rewound
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 **How it showed.** An independent tester found it on real processes. A released job was killed three commits after its last archived step, 21. After the upgrade and a rewind to 10 the constructor raised, and the advised copy undid the rewind.
 
 **Cause.** The rule for older archives asked for a higher latest step.

@@ -1,5 +1,7 @@
 # After the upgrade, an archive refused a run that had been rewound and tidied
 
+> **Replaced in part.** An archive no longer goes by descent or works out the marks of lost steps, but [keeps whatever is in doubt](../archives-in-doubt.md).
+
 An independent tester found this.
 
 **How it showed.** Under the earlier release, an operator rewound to 20 and removed the archived step 30. After the upgrade the constructor raised, and its advice led back to the bad step.

@@ -1,5 +1,7 @@
 # Two leaders both confirmed commits, with all disks well
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 Found by a tester of the fixes for a second leader (`two_leaders_commit_on_healthy_disks`).
 
 **How it showed.** Of four nodes, a coordinator on a copy of the etcd heard one and lost it again. Then the network split in halves, with that node on the first leader's side. Both leaders confirmed a commit, and `recover` had to give one up.

@@ -1,5 +1,7 @@
 # An old leader gave a stale latest step
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 **How it showed.** The review of 9c4015d paused a leader, and let its standby lead on a copy of the etcd. After step 2 was committed there, the old leader woke and gave step 1 as the latest.
 
 **Cause.** The leader confirmed its term only with its own catalog. The nodes knew of the later term, but it answered before its next poll of them.

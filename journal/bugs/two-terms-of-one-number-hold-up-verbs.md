@@ -1,5 +1,7 @@
 # Open: `recover` and `status` wait in vain beside nodes with another term of the same number
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 Testers reported that `recover` timed out beside three hung disks of six, and that `status` once waited 120 s on a coordinator with a copy's catalog whose term had the real term's number.
 A developer of the leader found the cases below in the simulator, which have those symptoms and may not be theirs. Hung disks alone did not hold up `recover`, with a catalog that was intact, rolled back or lost.
 

@@ -1,5 +1,7 @@
 # Two ranks of one restore got different steps
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 **How it showed.** The review of 9c4015d let rank 0 restore step 1 while every disk was full, and rolled the catalog back by some seconds. Another job committed step 2, and rank 1 then got step 2 from the same restore.
 
 **Cause.** A pin need not reach the witnesses, since restores must work on full disks. So the rollback went unnoticed, and the leader pinned anew what its record lacked.

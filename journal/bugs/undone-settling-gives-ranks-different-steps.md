@@ -1,5 +1,7 @@
 # A rollback that left a settled commit stuck gave two ranks different steps
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 Suspected by a reader of the fixes to pins, and shown in the simulator.
 
 **How it showed.** Two of three nodes witnessed the commit of step 2, and then no disk took writes. The leader settled it, and rank 0 of a reader restored it. The catalog was put back to just before the settling, and one of the two witnesses went down.

@@ -1,5 +1,7 @@
 # Two leaders both committed if one inherited an unfinished change of the witnesses
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 Found by a tester of [the fix for a stall](displacing-stalls-a-sound-store.md), which had reopened it. Commit 12cfd57 has it too.
 
 **How it showed.** With four nodes and full disks, the leader lost two nodes, wrote a shorter list of witnesses that no disk stored, and died. A rival began on an earlier copy of the etcd, and then lost the other two nodes. The first coordinator restarted with those, and the disks got room. Both confirmed commits, and the rival's was lost in the end.

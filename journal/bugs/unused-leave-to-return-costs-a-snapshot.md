@@ -1,5 +1,7 @@
 # A leave to return that no rank had used cost a held snapshot
 
+> **Replaced in part.** A restore [no longer discards snapshots](../a-restore-only-reads.md) unless it rewinds, so the store need not know whether it has returned.
+
 Suspected by a tester who read [the fix that brought such leaves](raised-restore-and-lost-host-lose-a-snapshot.md), and shown in the simulator.
 
 **How it showed.** The catalog recorded that a job's own restore may return, no rank heard that, and the restore raised on all of them. The snapshot was then lost if a later restore raised too and a host was lost,

@@ -1,5 +1,7 @@
 # Open: a woken leader overlooks a pin that its successor gave on a copy of the etcd
 
+> **Replaced in part.** [Fixed voters](../voters.md) have replaced the witnesses and their rules, which this page describes.
+
 Found by a tester of [the fix for undone pins](undone-pin-gives-ranks-different-steps.md). Commit 12cfd57 has it too.
 
 **How it shows.** Every disk is full, and the leader is paused. A coordinator on a copy of the etcd, under the same URL, gives rank 0 step 1. That rank goes away, and that coordinator is stopped. The old leader wakes, the disks get room, and another job commits step 2. Rank 1 then gets step 2 from the same restore.

@@ -95,4 +95,4 @@ A restore kept its pin when its agent got SIGTERM, was killed, or handed its wor
 Several known issues were not reached, so "held" does not clear them. They include old leaders beside a copy of the catalog (P1), a program that poses as a host or gives its own step two contents (P8 and P103),
 jumps of the calendar under `keep_hourly` (P46), busy peers (P91), servers that exit for lack of memory, and those that need thousands of ranks or restores.
 
-`repeat.sh` repeats three runs of the first kind, two of the second, the 127 checks and the new bugs, on fresh seeds. It took 19 minutes on six cores, with the seeds 28014 to 28018. The case of the last snapshot was added to it afterwards.
+A script of the tester's, which is not in this repository, repeats three runs of the first kind, two of the second, the 127 checks and the new bugs, on fresh seeds. It took 19 minutes on six cores, with the seeds 28014 to 28018. The case of the last snapshot was added to it afterwards.

@@ -69,8 +69,8 @@ Signal handlers that saved, snapshotted or committed in the middle of other call
 
 ## What the list of promises lacks
 
-- The brief asks that a restore does not hammer a few hot shards while most storage is idle. P91 promises that storage is read about once, but not that the reads are spread over the nodes.
-- The brief asks for a resume within minutes, and the list leaves it out with the speed figures.
+- The requirements ask that a restore does not hammer a few hot shards while most storage is idle. P91 promises that storage is read about once, but not that the reads are spread over the nodes.
+- The requirements ask for a resume within minutes, and the list leaves it out with the speed figures.
 - The limits say that a restore gives up waiting for a staged save after a host has been silent for 10 s. P27 names only the deadline.
 - The commands say that a wrong clock costs at most one hourly and one daily checkpoint at each commit, and that `drain` takes a node out whether it is alive or dead.
 - The operations page says that the store uses a sick disk again by itself once it is well, with no restart.

@@ -88,4 +88,4 @@ The last round made 121 checks, of which 113 held. The eight that broke are in t
 Some known issues were not reached, so "held" does not clear them. They include two leaders on two copies of one etcd (P1), drained nodes that outvote the real ones (P4 and P75), an impostor on the ports of etcd (P102),
 a drain that gives up a duplicate's margin (P83), busy peers (P91), outages of ten minutes or more, and those that need thousands of runs, steps or ranks. An older script for the drained nodes no longer shows that bug.
 
-`repeat.sh` repeats the last three recorded runs and the 121 checks. It took 19 minutes on six cores.
+A script of the tester's, which is not in this repository, repeats the last three recorded runs and the 121 checks. It took 19 minutes on six cores.

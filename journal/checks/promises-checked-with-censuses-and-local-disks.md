@@ -8,13 +8,13 @@ An independent tester recorded what real ranks sent and got while processes and 
 
 | | Promise | Source | How it was judged |
 |---|---|---|---|
-| 1 | A committed step restores byte for byte on any split. | The brief, [promise 1](../../docs/promises.md) | Each call has its own bytes, and each launch its own uneven cuts. Every restored item is compared. |
+| 1 | A committed step restores byte for byte on any split. | The requirements, [promise 1](../../docs/promises.md) | Each call has its own bytes, and each launch its own uneven cuts. Every restored item is compared. |
 | 2 | A failed or skipped save never shows, and all ranks hear one outcome. | Promise 1, [the limits](../../docs/limits.md#snapshots) | Each restored call against all its outcomes. |
-| 3 | All ranks restore one step: the named one, or at least the latest commit. | The brief, promise 2 | Against what any client had heard before the first rank asked. |
+| 3 | All ranks restore one step: the named one, or at least the latest commit. | The requirements, promise 2 | Against what any client had heard before the first rank asked. |
 | 4 | `"held"` gives at least the newest held snapshot, also to a reader. | Promise 2 | The same. |
-| 5 | A save blocks only for its copy, and is skipped and never queued. | The brief, promise 3 | No call may take 5 s, pauses aside. Queues were not judged. |
-| 6 | A checkpoint outlasts any one storage node. | The brief, promise 4 | Nodes were killed under load. From 56b75a4a on, the last restores on servers had one down. |
-| 7 | Retention spares the newest commit, the newest sound one and what is being read. | The brief, promise 4 | Readers run beside `keep_last=1`, and the last listing is checked. |
+| 5 | A save blocks only for its copy, and is skipped and never queued. | The requirements, promise 3 | No call may take 5 s, pauses aside. Queues were not judged. |
+| 6 | A checkpoint outlasts any one storage node. | The requirements, promise 4 | Nodes were killed under load. From 56b75a4a on, the last restores on servers had one down. |
+| 7 | Retention spares the newest commit, the newest sound one and what is being read. | The requirements, promise 4 | Readers run beside `keep_last=1`, and the last listing is checked. |
 | 8 | A crash, or the loss of one host or rack, loses no held snapshot, on any footing. | Promise 5 | Each restart against the newest held. Only two lost racks or all hosts excuse it. |
 | 9 | SIGTERM to the workers or the agents makes the work safe before they exit. | [Preemption](../../docs/deployment.md#preemption) | Each host is destroyed with its disk as soon as they have exited. |
 | 10 | After a kill of all hosts, a restart on their disks gets the newest complete snapshot. | [The hosts' folders](../../docs/deployment.md#the-hosts-folders) | It is owed if the job had paused for 5 s. |

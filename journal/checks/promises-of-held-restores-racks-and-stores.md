@@ -1,6 +1,6 @@
 # What Shardline promises, with held restores, racks, folders and buckets
 
-This is what the brief and the documents promise at f4f5c356. It adds to [the earlier list](promise-list.md), and replaces that where they differ. [The check](promises-checked-on-f4f5c356.md) used it.
+This is what the requirements and the documents promise at f4f5c356. It adds to [the earlier list](promise-list.md), and replaces that where they differ. [The check](promises-checked-on-f4f5c356.md) used it.
 
 | | Promise | Documented limit |
 |---|---|---|

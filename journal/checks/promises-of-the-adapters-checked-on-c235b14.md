@@ -1,5 +1,5 @@
 # P92 to P101 on commit c235b14
-All trials ran on the CPU, with ranks as separate processes, against a store from `shardline up`. `repeat.sh` repeats them, except where a sentence says "by hand". It uses the checkout's own shims in `tests/` that make torchtitan and Megatron run without an accelerator. It exits with 1 on c235b14, because its last part runs the finds.
+All trials ran on the CPU, with ranks as separate processes, against a store from `shardline up`. A script of the tester's, which is not in this repository, repeats them, except where a sentence says "by hand". It uses the checkout's own shims in `tests/` that make torchtitan and Megatron run without an accelerator. It exits with 1 on c235b14, because its last part runs the finds.
 
 **P92: broke.** A model whose weights are tied by sharing memory does not continue like one that never stopped (parameters_that_share_memory_lose_their_moments.md). Two DDP groups can get one group's buffer (ddp_subgroups_lose_their_buffers.md). The Lightning example can load other weights than were saved under a path (lightning_second_save_replaces_the_step.md). An optimizer in a `PerRank` is rounded (per_rank_optimizer_is_rounded.md), and `cast` misses one that goes by position (cast_skips_an_optimizer_by_position.md). The rest held. I moved a model with uneven rows and its AdamW through FSDP over tensor parallelism, FSDP, HSDP and DDP on 1 to 6 ranks, with equal bytes each time. Fourteen of torch's optimizers, each with two or three of eight schedulers, went on with equal bits after a fresh restore and after a rollback. Some 4,000 random DTensors came back right on other meshes and placements, with and without `cast` and `resize`. Partial, sparse and meta tensors and an unknown object were refused by name. In 127 launches that were killed at random, while agents were killed and nodes and the coordinator were paused, every restore gave one whole step, and none that it had to keep was lost.
 

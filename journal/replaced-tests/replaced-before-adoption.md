@@ -1,5 +1,7 @@
 # The simulator owed a restart a snapshot that had been replaced
 
+> **Replaced.** Both losses were later judged to be [a bug](../bugs/fence-ends-the-held-snapshot.md), and now [a fence ends no snapshot](../fences-end-no-snapshot.md).
+
 Seed 56001343 broke the fifth promise. A read-only launch had restored held step 9 of a live job. That job then held step 11, and so dropped step 9.
 The reader's processes opened a second Checkpointer and saved step 10, which fenced the job, and then failed on full disks. The restart got the last commit.
 
