@@ -58,6 +58,7 @@ def merge(ours: Entry, theirs: Entry) -> Entry:
     """
     run, other = copy.deepcopy(ours.run), copy.copy(theirs.run)
     we, they = Serials(_ENDLESS, (), _undecided(ours)), Serials(_ENDLESS, (), _undecided(theirs))
+    knows_our_latest = all(they.has_issued(each.serial) for each in run.checkpoints[-1:])
     run.checkpoints, other.checkpoints = _with_twins(run, they, other), _with_twins(other, we, run)
     known = {each.serial for each in other.twins}
     run.twins = [
@@ -70,8 +71,14 @@ def merge(ours: Entry, theirs: Entry) -> Entry:
     stay = [each for each in run.checkpoints if each.serial in listed or not they.has_issued(each.serial)]
     ordered, live = [*found, *stay], {each.serial for each in (*found, *stay)}
     has_rewound = any(serial > other.next_serial for serial in run.rewinds.values())
-    if live <= listed and not has_rewound:
+    kept = set(run.kept_steps).difference(run.periodic_steps)
+    twins = {each.serial for each in stay if knows_our_latest and each.step in kept} - listed  # no commits of our own
+    if live - twins <= listed and not has_rewound:
         ordered = [each for each in other.checkpoints if each.serial in live]
+        for old in [each for each in stay if each.serial in twins and any(new.step == each.step for new in ordered)]:
+            taken = {each.step for each in (*run.checkpoints, *ordered)}
+            renumbering.renumber(run, old, renumbering.free_number(old.step, taken))
+        ordered[:0] = [each for each in run.checkpoints if each.serial in twins]
         run.turns, run.abandoned, run.abandoned_at = other.turns, other.abandoned, other.abandoned_at
     by_step = {each.step: each for each in ordered}
     run.checkpoints = [each for each in ordered if by_step[each.step] is each]

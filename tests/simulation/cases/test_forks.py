@@ -269,3 +269,29 @@ def test_a_kept_step_and_a_new_save_of_it_both_stay(is_hidden, monkeypatch):
         assert {each.serial for each in run.checkpoints if each.saved_as == 2} & mounts.saves()
 
     tell(script, monkeypatch)
+
+
+@pytest.mark.parametrize("step", [1, 2])
+@pytest.mark.parametrize("rewinds", [False, True])
+@pytest.mark.parametrize(("keeper", "other"), [("host1", "host0"), ("host1", "host2"), ("host2", "host1")])
+def test_a_twin_does_not_become_the_latest_whichever_line_is_the_higher(keeper, other, rewinds, step, monkeypatch):
+    async def script(mounts):
+        await mounts.finish(old := mounts.job("host0", Action("restore"), *saves(2)))
+        await asyncio.sleep(100)
+        mounts.freeze(other)
+        await mounts.finish(mounts.job(keeper, Action("restore")))
+        await mounts.keep(keeper, step)
+        await asyncio.sleep(100)
+        begin = Action("rewind", step=1) if rewinds else Action("restore")
+        await mounts.finish(new := mounts.job(other, begin, *saves(2)))
+        await asyncio.sleep(100)
+        mounts.stale.clear()
+        latest = await mounts.restore(None)
+        assert (latest.launch, latest.step) == (new.launch, 3 if rewinds else 4)
+        (kept,) = (run := await mounts.run()).kept_steps
+        steps = [each.step for each in run.checkpoints]
+        assert kept == (-2 if rewinds and step == 2 else step) and latest.step - 1 in steps
+        assert {each.serial for each in run.checkpoints} <= mounts.saves()
+        assert kept < 0 or (await mounts.restore(kept)).launch is old.launch
+
+    tell(script, monkeypatch)
