@@ -85,7 +85,8 @@ def main(writers: int = 16_384, names: int = 660_000) -> None:
             "model": dict.fromkeys(weights, shard),
             "optimizer": {x: dict.fromkeys(_STATES, shard) for x in stepped},
         }
-        nothing: Any = SimpleNamespace(number=0, round=0, source=SimpleNamespace(step=1, world_size=writers, serial=1))
+        source = SimpleNamespace(step=1, world_size=writers, serial=1)
+        nothing: Any = SimpleNamespace(number=0, round=0, source=source, checkpoint=None)
         link: Any = SimpleNamespace(protocol=SimpleNamespace(member=SimpleNamespace(rank=ranks - 1, world_size=ranks)))
         gc.collect()
         pinned, times = Answered(nothing, link, 0), [time.process_time()]
