@@ -64,7 +64,7 @@ Each line states what holds today. A † marks a page of which a later one has r
 - [Hosting the coordinator in the job's agents](hosting-the-coordinator.md): One of the job's agents hosts the coordinator, and a host gets in by proving that it can write the run.
 - [A run's leader outlasts its storage](outlasting-the-storage.md) †: No error of the storage ends a leader, which goes on holding snapshots until it can write again.
 - [Mounts that cache: NFS with `nocto`, and FUSE](mounts-that-cache.md): Each look forces the mount to refresh. On a FUSE mount that is not known to be exclusive, one host at a time writes a run.
-- [Two mounts go on from one record](forks-on-mounts-that-cache.md): A run that moves to another such mount begins a new line of records, and takes in the old line's commits when they show.
+- [Two mounts go on from one record](forks-on-mounts-that-cache.md): A run that moves to another such mount begins a new line of records, and takes in the old line's commits when they show. [A second reader](checks/twins-renumbering-and-notices-second-read.md) found that a twin could then become the latest step.
 - [Pins for readers that cannot write](leases.md): A reader that cannot write has the job's leader keep its step.
 - [Readers ride along in a job's records](readers-ride-along.md): Readers' changes go into the job's next record, so that they do not delay it.
 - [A restart uploads for hosts whose key has expired](uploading-for-a-refused-host.md): A restart writes the segments of hosts whose key has expired.

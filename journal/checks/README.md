@@ -55,3 +55,4 @@ Somebody who had written none of it read the manual, a rule or an excuse.
 - [A copy back alone does not reopen the archive, and must not](copying-back-from-an-archive.md)
 - [The rules of 0.2.0, read a second time](the-rules-of-0.2.0-second-read.md)
 - [The excuses for little memory, read a second time](little-memory-second-read.md)
+- [Twins, renumbering and notices, read a second time](twins-renumbering-and-notices-second-read.md)

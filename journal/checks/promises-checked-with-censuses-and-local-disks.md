@@ -38,7 +38,7 @@ An independent tester recorded what real ranks sent and got while processes and 
 6. A follower seemed stuck, but had died with its host. The judge now knows that.
 7. The four runs that aimed at the fourth flag stopped the agents up to a second before the workers. The workers then started new agents, which the harness destroyed without notice. That explains a wait of a minute and a lost staged snapshot, and the agents' logs show it.
 
-The excuse for a crash was first any later call. Narrowing it to a copy that some rank had not finished found flags 3 and 4. The excuses of flags 3, 5 and 6 were added afterwards, and nobody else has read them.
+The excuse for a crash was first any later call. Narrowing it to a copy that some rank had not finished found flags 3 and 4. The excuses of flags 3, 5 and 6 were added afterwards, and [a second reader has judged them](twins-renumbering-and-notices-second-read.md).
 
 ## The runs
 
