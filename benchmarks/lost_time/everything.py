@@ -16,15 +16,16 @@ STAGES = (
     ["lost_time calls --ways snapshot,dcp_blocking --count 5"],
     ["lost_time replicas --replica-gb 2 --count 16"],
     [f"{_AGENT} --gib 6 --repeats 4"],
-    ["scale.headroom --writers 2048 --writers 16384"],
     [
         "lost_time failures --restores held --count 3 --seed {seed}",
         f"{_TENANT} --rows notice --restores held --faster 6",
         f"{_TENANT} --rows little --faster 6",
         f"{_TENANT} --rows plain memory --free 1.2 --store folder --step-seconds 2 --disk-seconds 0",
     ],
+    ["scale.headroom --writers 2048 --writers 16384"],
 )
-"""What times a processor has the machine to itself. The jobs that mostly wait for capped links run side by side."""
+"""What times a processor has the machine to itself. The jobs that mostly wait for capped links run side by side.
+The last one fills every core, and is the first to break down if the machine is short of them."""
 
 TRIAL = (
     ["lost_time calls --ways snapshot --worker-gb 0.003 --ranks 1 --count 2"],
