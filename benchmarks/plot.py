@@ -1,4 +1,4 @@
-"""Draws docs/performance.svg from the figures in benchmarks/results. Needs matplotlib."""
+"""Draws journal/performance.svg from the figures in benchmarks/results. Needs matplotlib."""
 
 import argparse
 import json
@@ -63,4 +63,4 @@ if __name__ == "__main__":
         draw(panel)
         panel.legend(frameon=False, fontsize=8)
         panel.spines[["top", "right"]].set_visible(False)
-    figure.savefig(HERE.parent / "docs/performance.svg", metadata={"Date": None})
+    figure.savefig(HERE.parent / "journal/performance.svg", metadata={"Date": None})

@@ -19,7 +19,7 @@ Hosts order their boxes by the count of replicas too, or dense weights and exper
 | Before | 23.4, 29.0, 25.5 | 2.8 GiB |
 | With series | 6.9, 10.9, 8.2 | 1.6 GiB |
 
-A whole first commit [still misses its limit](../docs/performance.md#the-leader-at-the-real-size). Of 8.9 s in a profile of the planning, the index takes 1.9, gathering the hosts' rows 1.6, and unpacking them 1.4.
+A whole first commit [still misses its limit](measurements-at-7ec750e9.md#the-leader-at-the-real-size). Of 8.9 s in a profile of the planning, the index takes 1.9, gathering the hosts' rows 1.6, and unpacking them 1.4.
 
 | Option | Why not |
 |---|---|

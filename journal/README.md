@@ -251,8 +251,11 @@ These decide nothing by themselves. [The page on performance](../docs/performanc
 - [The baseline](baseline.md): The first version that did the main job, against which later gains are measured.
 - [Measurements until 2346c71](earlier-measurements.md): The page on performance as it stood at 2346c71.
 - [Measurements at 6a8171e8](measurements-at-6a8171e8.md): The same page at that commit.
+- [Measurements at 7ec750e9](measurements-at-7ec750e9.md): The same page at that commit, with the figures of some twenty earlier ones.
 - [Timing the landed code, and what became slower](timing-the-landed-code.md): What the work on the stall, the resume and TLS gained, and what became slower.
 - [Timing the tenant and the leader](timing-the-tenant-and-the-leader.md): A host with little memory, and the leader of 4,096 hosts, against their goals.
+- [One command for the headline](one-command-for-the-headline.md): How the three targets' days are measured, and every run of that command.
+- [Timing the main job](timing-the-main-job.md): Against the baseline and 09a6c82a, where its time goes, and the other runs behind the page on performance.
 - [Timing a restart after each kind of failure](failures.md): The time of a restart, and the steps lost, after each kind of failure.
 - [Where a restore and a commit wait](where-a-restore-waits.md) †: A timeline of a cold restore and of a commit on one machine.
 - [Where the time goes at the full count](where-the-time-goes.md): Each phase of the main job on 197 machines, against what the hardware allows.

@@ -23,7 +23,7 @@ One rank can hear of a loss while another already waits in the first vote. They 
 
 ## What it gains
 
-[The figures](../docs/performance.md#broadcast) are of the whole change. The intake was counted before hosts came to name their common demands, and was not counted again.
+[The figures](measurements-at-7ec750e9.md#broadcast) are of the whole change. The intake was counted before hosts came to name their common demands, and was not counted again.
 
 | At 800 Mbit/s, with a second link of 6,400 | The links allow | Measured | Without `broadcast` |
 |---|---|---|---|

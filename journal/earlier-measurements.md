@@ -2,7 +2,7 @@
 
 This is the page on performance as it stood at that commit. [Today's](../docs/performance.md) has only the latest figure of each kind.
 
-![Times at full count, scaling with nodes, and the coordinator's growth](../docs/performance.svg)
+![Times at full count, scaling with nodes, and the coordinator's growth](performance.svg)
 
 Every time is the slowest worker's. Every save has new random bytes, every restored byte is checked, and fsync and checksums
 are on. `python benchmarks/plot.py` draws the picture from `benchmarks/results/`.

@@ -261,7 +261,7 @@ shardline bench --store $STORE --writers 2048 --readers 3072 --size 2GiB --threa
     --machines 32 --machine $I --rendezvous worker0:7400
 ```
 
-![Times at full count, scaling with nodes, and the coordinator's growth](../docs/performance.svg)
+![Times at full count, scaling with nodes, and the coordinator's growth](performance.svg)
 
 The workers have 32 VMs of 4 cores, and each node has one of 1 core, whose link is capped at 25 Mbit/s. So this shows that work spreads evenly and keeps the links full, and not what a node can do on a fast link.
 The figures are from one run of 948849a. `python benchmarks/plot.py` draws the picture from `benchmarks/results/`.

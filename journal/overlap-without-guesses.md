@@ -55,5 +55,5 @@ The price is that frozen weights in a `state_dict()` on the host no longer overl
   For that, the copy handles `SIGSEGV` and `SIGBUS`, and passes on those that are not its own.
 - The call itself copies what is not watched: arrays under 64 KiB, those beyond the 4,096 largest runs of neighbours, views that have gaps or run backwards, shared memory, mapped files, pages that were never touched or are being moved, and an array that an earlier call is still copying.
   It also copies each array's two ends, which share their pages with other memory. Changing only those in a declared replica may fail the save for copies that differ.
-- After a copy, a background thread has Linux move the watched arrays to huge pages, which changes no address and no byte. That takes a few seconds, once, and makes [later calls cheap](../docs/performance.md#seconds-lost-a-day).
+- After a copy, a background thread has Linux move the watched arrays to huge pages, which changes no address and no byte. That takes a few seconds, once, and makes [later calls cheap](measurements-at-7ec750e9.md#seconds-lost-a-day).
   Until then, or if the machine has no huge page to give, watching adds about 12 ms to the call for each GB. A process opts out with `prctl(PR_SET_THP_DISABLE)`.

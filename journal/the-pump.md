@@ -74,7 +74,7 @@ For a while, such a save touched its whole arena within the call, to give it hug
 
 ## The profile of each miss
 
-[The manual](../docs/performance.md#against-the-hardware) has the ratios on 32 quiet cores. These profiles are single rounds of 4 GiB on four cores of a busy machine, with BBR, and with the nodes' files in memory (`trial/ways.py` of 842d272c).
+[The manual](measurements-at-7ec750e9.md#against-the-hardware) has the ratios on 32 quiet cores. These profiles are single rounds of 4 GiB on four cores of a busy machine, with BBR, and with the nodes' files in memory (`trial/ways.py` of 842d272c).
 
 | Way and role | CPU seconds a GB | The kernel's copies | The rest of the kernel | Python | Tags | Checksums and coding | Our copy | TLS's cipher |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
