@@ -116,6 +116,7 @@ class ArenaSlot:
         self._awaits_lock = False
         self._copy_thread = copy_thread
         self._last_touch = Latch()
+        self._has_touched_aside = False
         self.file_on_disk: SharedMemory | None = None
         """With this, the slot's next arena is made on the disk."""
         self.may_be_too_large = False
@@ -213,7 +214,13 @@ class ArenaSlot:
         self._touched_bytes = arena.capacity
 
     def _touch(self, arena: Arena, deadline: float) -> None:
-        shortage = self._begin_touching(arena, self._copy_thread, deadline)
+        thread = self._copy_thread
+        if self._has_touched_aside:  # The rest must not queue behind another slot's copy either.
+            with contextlib.suppress(RuntimeError):
+                thread = CopyThread()
+        shortage = self._begin_touching(arena, thread, deadline)
+        if thread is not self._copy_thread:
+            thread.close()
         self._last_touch.wait()
         self._is_touching = False
         if shortage:
@@ -250,6 +257,7 @@ class ArenaSlot:
             self._awaits_lock = False
 
         self._last_touch = is_over = Latch()
+        self._has_touched_aside |= thread is not self._copy_thread
         self._is_touching, self._awaits_lock = True, locker is not None
         thread.run(touch)
         thread.run(is_over.set)
