@@ -46,7 +46,7 @@ spec:
           securityContext: {allowPrivilegeEscalation: false, capabilities: {drop: [ALL]}}
           resources:
             # The mirror takes three times a host's share of the state, here 19.5 GB, and a restore up to 4.5 GiB.
-            # Set no limit on memory. See "Sizing" in docs/deployment.md.
+            # Set no limit on memory: the agent holds another host's snapshots. See "Memory" in docs/deployment.md.
             requests: {cpu: "2", memory: 60Gi}
       containers:
         - name: trainer

@@ -100,3 +100,8 @@ The history checker flagged this three times, with 2.5 or 2.6 s against a `stall
 
 With ten times as many copies that overrun, and one store on three cores, 5 of 351 waits were over 2.5 s. A clock around each step showed that the time went to the log. A copy that had overrun wrote its warning first, and waited up to a second for that line, so that the line precedes the outcome. The first such line also starts the log's thread. Of 71 such waits the median was 0.2 s and the longest 0.81 s.
 So it was the product's fault: a log on a busy disk or a full pipe held the trainer past its limit. A copy that is overdue now lets the trainer go, and then writes its line. In the same trial, none of 383 waits was then over 2.3 s. The checker is unchanged.
+
+## A save that queued behind another slot's copy
+
+On c4f828c1, a test of clones hung, and eleven tests of overlapped saves took 120 s each. A slot's thread now ends with its background touch, to save threads. So the first save after a restore finished that touch on the shared copy thread, which these tests hold. In a real job the call would have waited for another slot's copy.
+The rest of such a touch now gets a thread of its own too. Seven files of tests, with most of those among them, then took 23 s in all.
