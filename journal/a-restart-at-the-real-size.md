@@ -30,3 +30,7 @@ That took 2.2 ms a rank under the profiler, so 9 ms for the last of four. Now th
 The machine was too busy to show the gain on a clock: the slowest of 16 ranks took 91 to 137 ms at 2f79ca70, and 122 to 168 ms before the cure.
 
 `benchmarks.scale.headroom` also seemed to have become three to seven times slower. That was the benchmark. Its hosts had made-up addresses, so each failed to reach two combiners and then called the leader itself. They now listen. Its join is still a first join, with a handshake for each host.
+
+## A second question
+
+In the first run the join took 35 s, but the leader's machine was losing most of its time to the hypervisor. How much of that join is ours, and does it go away if the line for handshakes moves faster? One machine has too few real agents to fill that line.

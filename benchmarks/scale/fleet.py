@@ -75,6 +75,7 @@ class Job:
     threads: bool
     snapshots: int
     loss: Loss
+    cold: bool
 
 
 class Host(NamedTuple):
@@ -149,7 +150,8 @@ class Fleet(ExitStack):
         self._time("close", new, Rank.close)
         new.kill()
         self._agents.close()
-        self._restore_from_nodes([host._replace(prefix="cold") for host in readers], committed)
+        if job.cold:
+            self._restore_from_nodes([host._replace(prefix="cold") for host in readers], committed)
 
     def _lose_leader(self, pool: WorkerPool, delay: float) -> None:
         (timer := threading.Timer(delay, self._servers.silence_leader)).start()
@@ -282,6 +284,7 @@ def main(
     dense: Annotated[bool, typer.Option(help="The dense model of `shardline bench`, in place of the experts.")] = False,
     lose: Annotated[Loss, typer.Option(help="What is lost as the job fails.")] = Loss.RACK_AND_LEADER,
     threads: Annotated[bool, typer.Option(help="A process for each host, not each rank. It inflates stalls.")] = True,
+    cold: Annotated[bool, typer.Option(help="End with the restore from the nodes.")] = True,
     probe_seconds: Annotated[float, typer.Option(min=0.1, help="How long the links are measured.")] = 6,
     snapshots: Annotated[int, typer.Option(min=1, help="Before each failure.")] = 5,
     nodes: int = 10,
@@ -301,7 +304,7 @@ def main(
         raise typer.BadParameter("--machine counts from 0, and --servers names some of several machines, but not all.")
     size = parse_size(host_size) * writers // ranks_per_host
     state = Workload(Model.DENSE, size, writers) if dense else NarrowExperts(Model.MOE, size, writers, names=names)
-    job = Job(state, readers, ranks_per_host, hosts_per_rack, threads, snapshots, lose)
+    job = Job(state, readers, ranks_per_host, hosts_per_rack, threads, snapshots, lose, cold)
     unwind_on_signals()
     with Machines(machines, machine) as group, TemporaryDirectory(prefix="shardline-") as temporary:
         folder = folder.expanduser().resolve() if folder else Path(temporary)
