@@ -67,7 +67,7 @@ A rehearsal with only 96 hosts, as crowded as these, needed 21.8 s, of which 13.
 
 - **The tail is a quarter of the time.** The last host of run 2 was on an idle machine. One reply of 1.9 MB took 47 s, from a machine that lost a third of its cores, and it never went around that peer. A reader of a snapshot waits for as long as bytes move. In run 3 the last five machines had lost 17 to 44% of their cores.
 - **A slow leader makes the join collapse.** In run 1 its batches were overdue, so each combiner asked another host to take over, every second. Each of those needs a handshake, and the line (`rpc/crowds.py`) gives four in a pass of the loop, however long that lasts. About 1,000 calls waited there for 10 to 20 s, and with them the few hosts that really had no combiner.
-  In runs 2 and 3 the join met no such wait. Taking more in a pass, or handing over less often, might cure it. We tried neither, since only a slowed leader could show the gain.
+  We read that chain from the code and the counts of requests. In runs 2 and 3 the join met no such wait. Taking more in a pass, or handing over less often, might cure it. We tried neither, since only a slowed leader could show the gain.
 - **A new leader hears every host in full,** which takes 6 s. The aim needs summaries of a dead job's statuses and of a join, as a snapshot has.
 - **The holders are worked out anew for each `Locate`.** For seconds the leader then answers later than a combiner waits, which starts more hand-overs.
 - **The view goes to all hosts whenever it changes.** They passed 480,000 to 870,000 requests to their combiners in one restart.
@@ -83,9 +83,9 @@ The runs took 264 core-hours: 129 for run 1, 134 for runs 2 and 3, and 1 for the
 
 | Row | The profile | What stands in the way |
 |---|---|---|
-| A snapshot | Flat: TLS 14%, following the mirrors 7%, the summaries 7%, and the loop's timers | A group sends about six summaries and three watches for one snapshot, as its hosts stage at different times. |
+| A snapshot | Flat: TLS 14%, following the mirrors 7%, the summaries 7%, and the loop's timers | A group sends four to six summaries and three watches for one snapshot, as its hosts stage at different times. |
 | Until held | A mirror takes 0.17 s, and begins 1.2 s after the call. The slowest stall is 0.6 to 1.3 s on crowded cores. | Two rounds through the combiners, each of which may linger for 0.2 s. |
-| A later commit | TLS 20%, asking etcd 6%, and the rest flat | It lasts 15 s or more, in which the leader serves polls. Over 2,000 summaries bring the reports. |
+| A later commit | TLS 20%, asking etcd 6%, and the rest flat | It lasts 15 s or more, in which the leader serves polls. 1,600 to 2,400 summaries bring the reports. |
 | The first commit | 9 s until the first byte, mostly in the process that plans | One core plans 660,000 names. |
 | At rest, and another job | Not profiled again | [The nodes' polls and etcd](summaries.md#what-is-left), and the handshakes of a first join. |
 | To join and restore | At a quarter of the size it was 1.1 s and 11.9 s, over 74 s: the calls 26%, the launch's loop 16%, TLS 7%, etcd 4% | The leader uses 0.16 cores for as long as the hosts' shared processes take, with the benchmark's probes. No function of the rules had 5%. |
