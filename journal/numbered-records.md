@@ -1,6 +1,6 @@
 # A run's catalog as numbered records
 
-> **Replaced in part.** What this page says of NFS has given way to [a rule for mounts that cache](mounts-that-cache.md), and on a FUSE mount the records [may form several lines](forks-on-mounts-that-cache.md).
+> **Replaced in part.** What this page says of NFS has given way to [a rule for mounts that cache](mounts-that-cache.md), on a FUSE mount the records [may form several lines](forks-on-mounts-that-cache.md), and a reader that cannot write [has its pins leased](leases.md).
 
 **The problem.** A folder or a bucket has no server, no lock that we trust and no transaction. It can create an object if its name is free. Requests time out and then take effect anyway, a process can pause between any two,
 and a reader or an operator may be unable to reach the job. A commit must still be one write, a pin must exclude retirement, and no cost may grow with the run's history.

@@ -1,6 +1,6 @@
 # Tokens, hostile input and TLS
 
-> **Replaced in part.** TLS is no longer optional, nor on the event loop: [every link is encrypted](encrypted-by-default.md). The gap at an emptied node [is closed](bugs/job-forges-a-committed-step.md).
+> **Replaced in part.** [TLS on every link](encrypted-by-default.md) has replaced the optional TLS on the event loop, our own key exchange and the tags. The gap at an emptied node [is closed](bugs/job-forges-a-committed-step.md).
 
 [docs/security.md](../docs/security.md) says what is promised. All figures here are rough: they come from a 32-core VM that was **loaded with other work**.
 
