@@ -64,7 +64,7 @@ Each line states what holds today. A † marks a page of which a later one has r
 - [Hosting the coordinator in the job's agents](hosting-the-coordinator.md): One of the job's agents hosts the coordinator, and a host gets in by proving that it can write the run.
 - [A run's leader outlasts its storage](outlasting-the-storage.md) †: No error of the storage ends a leader, which goes on holding snapshots until it can write again.
 - [Mounts that cache: NFS with `nocto`, and FUSE](mounts-that-cache.md): Each look forces the mount to refresh. On a FUSE mount that is not known to be exclusive, one host at a time writes a run.
-- [Two mounts go on from one record](forks-on-mounts-that-cache.md): A run that moves to another such mount begins a new line of records, and takes in the old line's commits when they show. [A second reader](checks/twins-renumbering-and-notices-second-read.md) found that a twin could then become the latest step.
+- [Two mounts go on from one record](forks-on-mounts-that-cache.md): A run that moves to another such mount begins a new line of records, and takes in the old line's commits when they show.
 - [Pins for readers that cannot write](leases.md): A reader that cannot write has the job's leader keep its step.
 - [Readers ride along in a job's records](readers-ride-along.md): Readers' changes go into the job's next record, so that they do not delay it.
 - [A restart uploads for hosts whose key has expired](uploading-for-a-refused-host.md): A restart writes the segments of hosts whose key has expired.
@@ -242,6 +242,7 @@ Each line states what holds today. A † marks a page of which a later one has r
 - [Three sizes of test run](quick-tests.md): `make test` runs one list that has a test of each promise, and `make test-all` runs the rest.
 - [A tiny run of each benchmark](checks/benchmarks-in-ci.md): Each benchmark has a tiny run among the tests.
 - [The benchmark's workload](benchmark-workload.md): The benchmark's state has the real job's shape, and each item is a hash of its position, so every byte is checked.
+- [One command for the headline](one-command-for-the-headline.md): One command measures the day of all three targets, and labels each input that is only assumed.
 - [Folders that show the design, and the field's own words](regrouping.md): Folders follow the design and names are the field's own. Pages from before that keep the old words.
 
 ## Measurements and trials
@@ -252,15 +253,14 @@ These decide nothing by themselves. [The page on performance](../docs/performanc
 - [Measurements until 2346c71](earlier-measurements.md): The page on performance as it stood at 2346c71.
 - [Measurements at 6a8171e8](measurements-at-6a8171e8.md): The same page at that commit.
 - [Measurements at 7ec750e9](measurements-at-7ec750e9.md): The same page at that commit, with the figures of some twenty earlier ones.
+- [Timing the main job](timing-the-main-job.md): The main job against the baseline and 09a6c82a, where its time goes, and the other runs behind the page on performance.
 - [Timing the landed code, and what became slower](timing-the-landed-code.md): What the work on the stall, the resume and TLS gained, and what became slower.
 - [Timing the tenant and the leader](timing-the-tenant-and-the-leader.md): A host with little memory, and the leader of 4,096 hosts, against their goals.
-- [One command for the headline](one-command-for-the-headline.md): How the three targets' days are measured, and every run of that command.
-- [Timing the main job](timing-the-main-job.md): Against the baseline and 09a6c82a, where its time goes, and the other runs behind the page on performance.
 - [Timing a restart after each kind of failure](failures.md): The time of a restart, and the steps lost, after each kind of failure.
 - [Where a restore and a commit wait](where-a-restore-waits.md) †: A timeline of a cold restore and of a commit on one machine.
 - [Where the time goes at the full count](where-the-time-goes.md): Each phase of the main job on 197 machines, against what the hardware allows.
 - [Real agents and real bytes at the full count](real-bytes-at-the-full-count.md): 4,096 real agents lose a rack and the leader, and resume.
-- [A restart at the real size](a-restart-at-the-real-size.md): The same question after the cures, with the threads and the constructor's cost.
+- [A restart at the real size](a-restart-at-the-real-size.md): Three more such runs, with what still stands in the way.
 - [Snapshots on separate machines](snapshots-on-machines.md) †: Hosts are destroyed under a job with snapshots.
 - [Are 512 nodes taken for down only because they share a machine?](512-nodes-on-one-machine.md) Live nodes were marked down for lack of cores, and the leader's pauses came from cycles of garbage.
 - [Following the deployment page](deployment.md): The manual's steps, run as they are written on eleven machines.
