@@ -14,8 +14,8 @@ import resource
 import statistics
 import threading
 import time
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import partial
 from ipaddress import IPv4Address
 from multiprocessing.connection import Connection
@@ -35,6 +35,7 @@ from shardline.agent.worker_channel import Call, WorkerChannel
 from shardline.bench import meters
 from shardline.bench.figures import Figures
 from shardline.bench.job import own_store, unwind_on_signals
+from shardline.errors import UnavailableError
 from shardline.format.records import Attempt, SaveId
 from shardline.format.tables import pack_layout
 from shardline.local import LocalStore
@@ -64,6 +65,16 @@ def layout_of(rank: int, world_size: int, writers: int, columns: int) -> bytes:
     )
     tensors = [Tensor(f"model.layers.{number:03}.weight", "uint8", (rows, columns)) for number in range(TENSORS)]
     return pack_layout(Layout(tensors, Holdings(np.arange(TENSORS), lo, hi, one, one * rank, one * 0, one, one * 0)))
+
+
+async def persist(call: Callable[[], Awaitable[Any]]) -> Any:
+    """Try again while the leader is too busy to answer, as an agent's restore does."""
+    deadline = time.monotonic() + PATIENCE
+    while time.monotonic() < deadline:
+        with suppress(UnavailableError):
+            return await call()
+        await asyncio.sleep(0.1)
+    return await call()
 
 
 class Mailbox:
@@ -131,8 +142,8 @@ class Host:
         self.saved = SaveId(self.launch.id.run, resolved.pin.checkpoint.serial)
         restore = RestoreId(self.launch.id, self.restores, self.world_size)
         self.restores += 1
-        source = BlockFetcher(self.context, self.saved, await self.look_up(), PATIENCE)
-        assert len(await source.plan(restore, self.ranks, lambda: None))
+        source = BlockFetcher(self.context, self.saved, await persist(self.look_up), PATIENCE)
+        assert len(await persist(lambda: source.plan(restore, self.ranks, lambda: None)))
 
     async def look_up(self) -> Overlaps:
         """The lookup itself checks that the pieces fill every box."""
