@@ -93,3 +93,21 @@ With nodes, plain writes took 997 ms and reads 820, the first commit 2,109, late
 ## What the tensors' figures cost
 
 `benchmarks.speed.figures --states mix` commits 1 GB fifteen times as floats and as integers, in turn. The medians were 408 and 403 ms, 330 and 322, and 340 and 346. So the figures take 1.2, 2.6 and -1.9% of a commit, against a limit of 5. Single commits range over a quarter, which explains the 8.7% of one earlier run.
+
+## Very large jobs and the tenant
+
+These are single runs of fdd7fc6b. `benchmarks/results/scale.txt` has that of `benchmarks.scale`. Its restores lasted 136 and 109 s, since hundreds of hosts share a core, and the leader's 27 and 32 s of CPU are 9.5 and 22 beyond what it uses at rest. A new leader took 11 s, where [stolen cores](timing-the-tenant-and-the-leader.md) had given up to 91.
+
+`benchmarks.scale.fleet --ranks-per-host 8 --hosts-per-rack 8 --snapshots 2` now ends on one machine. Its 4,096 ranks resume on 3,072 with all 10.5 GB right, 31.7 s after the failure. The limit is that of copies, links and disks, so nearly all the time is fixed cost on full cores.
+
+| Seconds | Join | First save | Snapshot | Later save | Resume from memory | Snapshot after it | Resume from nodes |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Took | 10.8 | 11.2 | 2.1 | 6.7 | 30.2 | 5.7 | 30.2 |
+| Limit | | 0.23 | 0.17 | 0.23 | 1.1 | 0.16 | 1.1 |
+| The very first request for bytes | | 4.5 | 1.2 | 1.3 | 6.2 | 3.9 | 7.8 |
+| Cores in use (%) | 89 | 60 | 79 | 62 | 85 | 72 | 84 |
+| The workers' CPU | 158 | 81 | 43 | 70 | 199 | 55 | 208 |
+| The agents' CPU | 27 | 125 | 35 | 58 | 599 | 81 | 392 |
+
+`benchmarks.tenant --megabytes 600 --rows kills --free 0.2 0.4 1.05 1.2 2.3 4.4 --ways snapshot growth --store folder` ran beside `--megabytes 900 --rows evicted crash --faster 25`. The VM's host took 14% of the CPU away, and our limit of 260 s cut the last job of each: a growing trainer with 4.4 shares, and a crash in the middle of a copy.
+Nothing was killed for memory. **The growing trainer with 2.3 shares ended early,** with no kill, no outcome and no memory used, so probably at its start. We kept no log. The jobs' steps take 0.3 s, and most of their snapshots were skipped. The crash redid no step, and its restore took 36 s. The eviction redid one, and its restore took **79 s**, where 1.5 downloads and 3 s are 26. That looks like the minute for silent holders, but was not traced.
