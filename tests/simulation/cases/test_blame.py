@@ -83,7 +83,7 @@ def test_a_slow_rank_is_not_blamed_for_snapshots_that_failed_before_a_change_of_
     play(script, SHAPE)
 
 
-@beside_a_control("seconds", 0.2, 3, reason="The leader gives a rank only a second to follow the others' rollback.")
+@beside_a_control("seconds", 3, 8, reason="The leader gives a rank only 5 s to follow the others' rollback.")
 def test_a_rank_may_follow_a_rollback_some_seconds_after_the_other_has_saved_again(seconds: float) -> None:
     async def script(cluster: Cluster, history: History) -> None:
         quick = [Action("restore", only_by=0), Action("save", only_by=0)]

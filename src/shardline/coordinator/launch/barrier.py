@@ -20,6 +20,8 @@ _LATE_SECONDS = 10.0
 """A rank that comes after an attempt was aborted cannot tell whether the others will try again. It waits this long."""
 _RESTORED_SECONDS = 1.0
 """How long a save still waits for its last ranks once the launch has gone on to a restore. Agents batch their news."""
+_FOLLOWING_SECONDS = 5.0
+"""How long ranks whose save has failed get to follow the others' rollback. Those in a collective never do."""
 _SLOW_HOSTS_MAX = 8
 DROPPED = "An earlier leader let its hosts drop it."
 
@@ -326,12 +328,12 @@ class SaveBarrier:
             return None
         counts = {rank: max(member.restores_done, member.restores_begun) for rank, member in members.items()}
         others = {rank for rank, count in counts.items() if count > own} - self._staged
-        if not others and have_others_failed:
+        if is_ahead := not others and have_others_failed:
             others = {rank for rank in self._membership.heard_ranks(self.began) if counts[rank] < own} - self._staged
         if not self._is_left_out_by(others) or not any(counts.get(rank) == own for rank in self._staged):
             self._unequal_until = None
             return None
-        self._unequal_until = self._unequal_until or now + _RESTORED_SECONDS
+        self._unequal_until = self._unequal_until or now + (_FOLLOWING_SECONDS if is_ahead else _RESTORED_SECONDS)
         if now < self._unequal_until:
             return None
         groups = (

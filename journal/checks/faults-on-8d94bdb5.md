@@ -1,0 +1,25 @@
+# The fault checks on 8d94bdb5
+
+`make faults-short` ran once with `FIRST=827196857`, on 16 cores while the tests of the trainers had the other 16. It took 14.4 minutes, and **two of its seven checks failed.** Neither lost a step or gave a wrong byte.
+
+| Check | Faults | Commits | Violations |
+|---|--:|--:|--:|
+| The simulator, 1,200 seeds | 173,338 | 13,501 | **1** |
+| History on servers, with an outage | 82 | 452 | 0 |
+| History with whole domains | 81 | 304 | 0 |
+| History in a folder | 98 | 644 | 0 |
+| History in a bucket | 54 | 290 | **1** |
+
+The trainers beside their own files and the property tests passed.
+
+## A rank that followed a rollback after 2.7 s
+
+In the bucket, one rank left a step out, restored and saved it again. The two others had saved it first, and were so slow that they began their restore 2.7 and 4.3 s after that second try. The leader gave them one second, took the job for one whose ranks had made different numbers of restores, and the quick rank's next `save` raised. That was a known issue.
+
+The leader cannot tell a slow rank from one that waits in a collective for the quick one, and so will never restore. With no bound, such a faulty program would stand until `save_deadline`, and two cases demand that it is told within seconds. So the timer stays, and the ranks that are ahead now wait 5 s. The known issue's trigger of 3 s has become its control, and the new trigger is 8 s. The checker is unchanged.
+
+## Seed 827196919, which is open
+
+A job that had taken over called `save` for step 16, took a snapshot of step 17, and restored that with `"held"`. Step 16 was committed, and then step 17 too. The checker allows a takeover's first commit with no timer, and this was its second. The likely cause is that the snapshot's commit had been asked for before the save ended, and was not called off. It costs one needless commit of a state that the job really had. Neither the system nor the check was changed.
+
+The sweep also said that this seed's replay differed from its run, at two lines that print alike. The replay has the same violation, and the difference is not traced.
