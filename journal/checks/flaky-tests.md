@@ -105,3 +105,9 @@ So it was the product's fault: a log on a busy disk or a full pipe held the trai
 
 On c4f828c1, a test of clones hung, and eleven tests of overlapped saves took 120 s each. A slot's thread now ends with its background touch, to save threads. So the first save after a restore finished that touch on the shared copy thread, which these tests hold. In a real job the call would have waited for another slot's copy.
 The rest of such a touch now gets a thread of its own too. Seven files of tests, with most of those among them, then took 23 s in all.
+
+## A seed that did not replay
+
+The test of replays failed once for seed 1 with no servers, and 9 of 96 further replays had one of four other digests. The first message that differed was a page of a manifest, with the same content and other compressed bytes.
+ISA-L compressed one table of 24 bytes in three ways: 2,792, 85 and 123 times in 3,000 random places for its state. Rubbish in that state and the place of the input changed nothing. All three are valid, and the product compares none of them.
+Seeds now use zlib, which also makes them independent of the processor. Of the first 24 seeds, 14 kept their trace, nine kept its length, and one grew by ten lines. ISA-L still runs in the scripted cases and on real processes.

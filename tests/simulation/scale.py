@@ -7,7 +7,9 @@ surplus copies are deleted shrink as well, or a storm would be over before eithe
 
 import contextlib
 import sys
+import zlib
 from collections.abc import Iterator, Mapping
+from functools import partial
 from unittest.mock import patch
 
 from shardline.format.segments import Segment
@@ -69,8 +71,14 @@ def as_if_large() -> contextlib.AbstractContextManager[None]:
     return _changed(dict.fromkeys(limits, 0) | few | {"SECTIONS_PER_PAGE": 3})
 
 
+def repeatable_compression() -> contextlib.AbstractContextManager[None]:
+    """ISA-L's bytes depend on the processor and on the address of its state, so a seed would not replay with it."""
+    users = "format.figures", "format.manifest", "plan.copies"
+    return _changed({f"{each}.deflate": partial(zlib.compress, level=1) for each in users})
+
+
 @contextlib.contextmanager
-def _changed(constants: Mapping[str, float]) -> Iterator[None]:
+def _changed(constants: Mapping[str, object]) -> Iterator[None]:
     modules = {name: module for name, module in sys.modules.items() if name.startswith("shardline.")}
     with contextlib.ExitStack() as undo:
         for path, value in constants.items():

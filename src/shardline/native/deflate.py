@@ -1,6 +1,6 @@
 """Compresses to zlib's format with ISA-L, which is several times as fast as zlib.
 
-The bytes depend on the processor, so nothing that gets a digest or is compared between hosts may come from here.
+The bytes depend on the processor and on addresses, so nothing that gets a digest or is compared may come from here.
 """
 
 import ctypes
