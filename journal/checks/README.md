@@ -31,6 +31,7 @@ A tester who wrote none of the code recorded what clients sent and got while rea
 
 These are runs of `make faults` and its parts, and what a batch of fixes cost.
 
+- [The short checks, local disks and the independent check on 8d94bdb5](faults-on-8d94bdb5.md)
 - [`make faults` on 022a1c9a](faults-on-022a1c9a.md)
 - [The long checks on 10074afd](faults-on-10074afd.md)
 - [The long checks on 267a0b8a](faults-on-267a0b8a.md)

@@ -23,3 +23,15 @@ The leader cannot tell a slow rank from one that waits in a collective for the q
 A job that had taken over called `save` for step 16, took a snapshot of step 17, and restored that with `"held"`. Step 16 was committed, and then step 17 too. The checker allows a takeover's first commit with no timer, and this was its second. The likely cause is that the snapshot's commit had been asked for before the save ended, and was not called off. It costs one needless commit of a state that the job really had. Neither the system nor the check was changed.
 
 The sweep also said that this seed's replay differed from its run, at two lines that print alike. The replay has the same violation, and the difference is not traced.
+
+## The other checks on that commit
+
+- **The history checker with local disks** ran on servers, in a folder and in a bucket (`--seed 731005101 --faults 300 --local-disks`): 421 faults, 2,239 commits and no violation.
+- **Stores of 2221d449 and 09a6c82a** opened whole on servers, in a folder and in a bucket, and the programs in the release's documents ran: 21 of 21 cases.
+- **In a fresh clone on four cores,** beside other work, `make demo` took 50 s and `make test` 456 s, with its install.
+- **[The independent tester's check](promises-checked-with-censuses-and-local-disks.md)** ran again with fresh seeds, in eight runs on the three kinds of store: 178 faults, 932 commits, 1,799 held snapshots and 2,646 restores. It had **one flag,** and no wrong byte or lost step.
+
+In that flag a follower of `"held"` got step 74 after step 75. A job had left a staged snapshot of step 75, and its restart on other hosts went on from step 73 without it. The old snapshot was then committed after all, and so was the restart's step 74, which made that the run's latest.
+The follower takes a step below the run's last commit for a rollback that the job meant. Both steps had the right bytes. It is a known issue.
+
+The long `make faults` did not run on this commit.
