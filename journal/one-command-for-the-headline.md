@@ -24,10 +24,13 @@ The second target's 14 GB of replicas are what a restore delivers to a rank beyo
 |---|--:|--:|--:|--:|---|--:|
 | 7ec750e9, 1 | 126 | 100 | 823 | 1,368 | 9.0, 31.4 | 0 |
 | 30659131, 2 | 108 | 81 | 783 | 1,645 | 3.0, 24.9 | 1 |
+| fdd7fc6b, 3 | 112 | 86 | | 1,430 | 3.2, **broke down** | 0 |
+| That with one more small fix, 4 | 115 | 89 | 921 | 1,366 | 2.8, 38.6 | 0 |
 
-`report --older 56b75a4a` prints the first again. Its leader's time was partly the benchmark's: the hosts had made-up addresses, and failed to reach a combiner before they called the leader. Once that was mended, a run of `headroom` alone, on a VM whose host took over a quarter of the CPU, **broke down** at 16,384 ranks with no answer from the leader for 3 s. So that part now runs last.
+`report --older 56b75a4a` prints the first again. Its leader's time was partly the benchmark's: the hosts had made-up addresses, and failed to reach a combiner before they called the leader. Once that was mended, a run of `headroom` alone, on a VM whose host took over a quarter of the CPU, **broke down** at 16,384 ranks with no answer from the leader for 3 s. So that part now runs last. It broke down again in the third run, whose error we did not keep. Its hosts did not try again as agents do, and now they do. In the fourth run it ended, but **the leader lost its term** on the way, as a probe's "not leading yet" showed, and the plan took 26 s. We have not traced that. The page pools the last three runs.
 
-**The second day is not 450, as we had published, but about 800.** The leader costs 300 s of it, and the agents' rate 160. At 16,384 ranks the leader spends 13 s on a join that took it 1.6 on 2346c71, before each host needed a handshake, and 10 s on the restore's plan, which took 5.
+**The second day is not 450, as we had published, but 780 to 920.** The leader costs 300 to 470 s of it, and the agents' rate 160. At 16,384 ranks the leader spends 13 s on a join that took it 1.6 on 2346c71, before each host needed a handshake, and 10 to 23 s on the restore's plan, which took 5.
 
 One run has one notice for the tenant, so its day jumps by 240 s with each step that is redone. The notice leaves only 7% more time than the disk needs, and at six times the speed that is 0.3 s.
 A loss of many hosts now takes the first job about 92 s in place of 43, since a restart waits a minute for silent holders. That costs 1 s a day.
+With 1.2 shares free and steps of 2 s, five or six of seven snapshots were skipped in the last three runs, and one in the first. Other jobs share the disk in all four. The model does not count those, since its steps are four times as long as a write. We did not find out whether the source or the disk made the difference.
