@@ -33,4 +33,20 @@ The second target's 14 GB of replicas are what a restore delivers to a rank beyo
 
 One run has one notice for the tenant, so its day jumps by 240 s with each step that is redone. The notice leaves only 7% more time than the disk needs, and at six times the speed that is 0.3 s.
 A loss of many hosts now takes the first job about 92 s in place of 43, since a restart waits a minute for silent holders. That costs 1 s a day.
-With 1.2 shares free and steps of 2 s, five or six of seven snapshots were skipped in the last three runs, and one in the first. Other jobs share the disk in all four. The model does not count those, since its steps are four times as long as a write. We did not find out whether the source or the disk made the difference.
+With 1.2 shares free and steps of 2 s, five or six of seven snapshots were skipped in the last three runs, and one in the first. Other jobs share the disk in all four. The model does not count those, since its steps are four times as long as a write.
+
+## The tenant's skipped snapshots
+
+We suspected `lanes`, which [now leaves a reserve](buffers-beside-a-restart.md). So the two sources took turns with that job alone, both under the benchmark of fabc6a06, and with a line added that times each write of a host's own part. A third variant had the old formula put back.
+
+    python -m benchmarks.tenant --megabytes 900 --rows memory --free 1.2 --store folder --step-seconds 2 --disk-seconds 0
+
+| | Skipped of seven | Lanes | A part's write (s) | Peak shares |
+|---|---|--:|---|--:|
+| 7ec750e9 | 1; 3; 4 | 4 | 0.8 to 1.8; 0.7 to 1.1; 0.8 to 5.4 | 1.05 |
+| fabc6a06 | 3; 4; 3 | 2 | 0.7 to 0.8; 0.7 to 1.2; 0.9 to 1.1 | 1.03 |
+| ... with the old `lanes` | 4; 3; 1 | 4 | 0.7 to 3.6; 0.9 to 1.0; 0.7 to 1.3 | 1.05 |
+
+**These runs show no difference between the sources.** The old one skips up to four as well, so its single figure of one was its best case. The lanes have halved, but a write takes as long, and the old formula cures nothing. Three runs could hide a difference of about one snapshot.
+
+The disk is the likely cause. Both hosts share it, and their parts alone are 0.9 GB/s before any mirror, where it [sustains half of that](timing-the-main-job.md#why-later-commits-are-slow). The same write took 0.8 and 5.4 s within one run. Snapshots were also skipped in runs whose writes all took about a second, and we timed neither the mirrors nor the final sync. No run alone skipped five or six.

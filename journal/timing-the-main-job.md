@@ -18,7 +18,7 @@ These are all the runs behind [the page on performance](../docs/performance.md),
 | ... its requests to nodes | 31,812 | 1,940 |
 | ... the agents' and nodes' CPU | 55; 53; 49 | 29; 30; 29 |
 
-Restores are 2.8 to 2.9 times as fast, and the first commit 1.26 times. **Later commits show no gain, and the median third one is five times slower.** Both versions have later commits of about 2.5 s and others of 9 to 15, with the same CPU. We take that for the disk, [as before](encrypted-by-default.md#the-last-run), but timed no plain writes beside them, and do not know why the baseline's third commit escaped twice.
+Restores are 2.8 to 2.9 times as fast, and the first commit 1.26 times. **Later commits show no gain, and the median third one is five times slower.** Both versions have later commits of about 2.5 s and others of 9 to 15, with the same CPU. That is [the disk](#why-later-commits-are-slow), so these two rows do not compare the versions.
 
 ## Against 09a6c82a
 
@@ -40,6 +40,23 @@ They took turns with `shardline bench --size 4GiB --saves 2 --keep-last 1`, in t
 
 Joining takes about half the time, and stalls and restores gain 7 to 21%. Commits are as they were, for 40% more CPU, now that links are encrypted and tensors get their figures.
 
+## Why later commits are slow
+
+We guessed that retention deletes beside the writes. **That was wrong.** The source of fabc6a06 ran `shardline bench --size 4GiB --saves 3 --readers ''` in three ways, in turn with plain writes of the same 6.4 GB. Those were sixteen `dd bs=4M oflag=direct conv=fsync` of 384 MiB of random bytes each, three times over with a second's pause and no deletion.
+
+| Seconds | The first | The second | The third |
+|---|---|---|---|
+| `--keep-last 1` | 5.05; 2.56; 2.81 | 12.6; 11.9; 10.3 | 11.7; 4.5; 6.9 |
+| `--keep-last 9`, which deletes nothing | 2.79; 3.61; 2.74 | 11.7; 12.4; 6.4 | 11.7; 13.3; 2.2 |
+| Plain writes | 2.87; 2.93; 2.42 | 11.7; 12.2; 9.8 | 7.9; 7.8; 4.3 |
+| `--keep-last 1 --dir /dev/shm` | 6.56; 3.45; 1.51 | 6.47; 2.92; 1.37 | 2.86; 3.45; 1.34 |
+
+The VM's host took much CPU away in the first two rounds, and little in the third. That is the likely cause of the spread in the last row.
+
+**The VM's disk takes 8 to 9 GB at 2 to 3 GB/s, and then falls to 0.4 to 0.5 GB/s,** whoever writes. `/proc/diskstats` showed that in all nine runs on the disk. A commit has 6.4 GB with its parity, so the first fits and the second does not. In memory no later commit is slower than the first. Retention's discards came as a commit ended, and after the slow writes.
+
+The disk recovers at moments that we cannot predict, so today's third commit took 2.2 s once and 13.3 s another time. That spans the whole gap to the baseline, which we did not run again. We cannot see from within the VM whether a cache fills or a quota ends. The rates of plain writes elsewhere on this page are those of a rested disk.
+
 ## Where the time goes
 
 Both tables are of 30659131. The limit is the larger of two: the CPU spread over 32 cores, and the disk at the 4.7 GB/s of plain writes and 5.0 of plain reads that another sitting had. The workers' CPU is not metered.
@@ -50,7 +67,7 @@ Both tables are of 30659131. The limit is the larger of two: the CPU spread over
 | Prepare | 0.23 | | | The arenas' pages |
 | Stall | 0.12 | | 0.12, a plain copy | Nothing |
 | The first commit, from the call | 2.18 | 11.8, 10.1, 0.13 | 1.4, the disk | [The start and the tail](fewer-requests.md#why-plain-writes-are-faster-than-a-commit), by an earlier profile |
-| The second | 10.6 | 11.0, 9.7, 0.35 | The same | Waiting, probably for the disk |
+| The second | 10.6 | 11.0, 9.7, 0.35 | The same | [The disk has fallen to about 0.45 GB/s](#why-later-commits-are-slow) |
 | A restore on 12 | 2.19 | 10.0, 10.6, 0.15 | 0.9, the disk | [Waits between its stages](where-a-restore-waits.md), likewise |
 | A restore on 24 | 2.98 | 14.3, 14.7, 0.20 | 0.9, both | The same |
 
