@@ -46,7 +46,9 @@ We suspected `lanes`, which [now leaves a reserve](buffers-beside-a-restart.md).
 | 7ec750e9 | 1; 3; 4 | 4 | 0.8 to 1.8; 0.7 to 1.1; 0.8 to 5.4 | 1.05 |
 | fabc6a06 | 3; 4; 3 | 2 | 0.7 to 0.8; 0.7 to 1.2; 0.9 to 1.1 | 1.03 |
 | ... with the old `lanes` | 4; 3; 1 | 4 | 0.7 to 3.6; 0.9 to 1.0; 0.7 to 1.3 | 1.05 |
+| 7ec750e9, beside plain writes of about 0.4 GB/s, on another VM | 2; 2; 2 | 4 | 0.7 to 2.6; 0.7 to 1.8; 0.8 to 1.4 | 1.05 |
+| fabc6a06, likewise | 3; 3; 2 | 2 | 0.7 to 1.0; 0.8 to 1.3; 0.8 to 0.9 | 1.03 |
 
-**These runs show no difference between the sources.** The old one skips up to four as well, so its single figure of one was its best case. The lanes have halved, but a write takes as long, and the old formula cures nothing. Three runs could hide a difference of about one snapshot.
+**The source does not explain one against five or six.** The old source skips up to four as well, so its one was its best case. In all it skipped 14 of 42 and the new one 18, which is too close for six runs each to tell apart or to call equal. The lanes have halved, but a write takes no longer, and the old formula made no clear difference.
 
-The disk is the likely cause. Both hosts share it, and their parts alone are 0.9 GB/s before any mirror, where it [sustains half of that](timing-the-main-job.md#why-later-commits-are-slow). The same write took 0.8 and 5.4 s within one run. Snapshots were also skipped in runs whose writes all took about a second, and we timed neither the mirrors nor the final sync. No run alone skipped five or six.
+The disk is the likely cause, but that is not proved. Both hosts share it, and it [slows under long writes](timing-the-main-job.md#why-later-commits-are-slow). The same write took 0.8 and 5.4 s within one run. In the second sitting it moved up to 3 GB in some seconds and 0.4 in others. Snapshots were also skipped in runs whose writes all took about a second, and we timed neither the mirrors nor the final sync. None of these runs skipped five or six, and none had the headline's other jobs beside it.

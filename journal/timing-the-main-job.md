@@ -55,7 +55,7 @@ The VM's host took much CPU away in the first two rounds, and little in the thir
 
 **The VM's disk takes 8 to 9 GB at 2 to 3 GB/s, and then falls to 0.4 to 0.5 GB/s,** whoever writes. `/proc/diskstats` showed that in all nine runs on the disk. A commit has 6.4 GB with its parity, so the first fits and the second does not. In memory no later commit is slower than the first. Retention's discards came as a commit ended, and after the slow writes.
 
-The disk recovers at moments that we cannot predict, so today's third commit took 2.2 s once and 13.3 s another time. That spans the whole gap to the baseline, which we did not run again. We cannot see from within the VM whether a cache fills or a quota ends. The rates of plain writes elsewhere on this page are those of a rested disk.
+The disk recovers at moments that we cannot predict, so today's third commit took 2.2 s once and 13.3 s another time. That spans the whole gap to the baseline, which we did not run again. On another VM [the tenant](one-command-for-the-headline.md#the-tenants-skipped-snapshots), which deletes as it goes, wrote over 20 GB with only short dips. We cannot see from within the VM whether a cache fills or a quota ends. The rates of plain writes elsewhere on this page are those of a rested disk.
 
 ## Where the time goes
 
