@@ -35,3 +35,13 @@ In that flag a follower of `"held"` got step 74 after step 75. A job had left a 
 The follower takes a step below the run's last commit for a rollback that the job meant. Both steps had the right bytes. It is a known issue.
 
 The long `make faults` did not run on this commit.
+
+## Again on fabc6a06
+
+Its source differs only by the 5 s above. `.ci/run` passed on it in one piece, in 2,387 s with the environments already there. The checks below then ran side by side.
+
+- **`make faults-short` failed** with `FIRST=817079180`. The four histories had 316 faults, 1,542 commits and no violation, and the trainers and the properties passed. Two of the simulator's 1,200 seeds broke a rule of progress, and neither is traced. In 817079338 a launch still waited 45 s after all faults had healed. In 817079572 a rank with one arena skipped a snapshot that it could have taken.
+- **The independent check** had 172 faults, 918 commits and 2,562 restores, and **two flags.** A follower of `"held"` went back again, from step 106 to 105, after a restart had gone on without step 106. And the process that starts an agent once got `ENOMEM` from `fork`. The kernel killed nothing for memory, and that is its answer in a process namespace that has just been ended, as the harness does to lose a host. That cause is likely, and not proved.
+- **`make slurm`** passed its nine tests, and the old stores and programs all 21 cases.
+
+The long `make faults` did not run on this commit either.
