@@ -16,8 +16,8 @@ from shardline import InvalidInputError, PerRank
 from shardline.adapter import Contents, pack_value
 from shardline.deepspeed.partitions import Partition
 from shardline.torch.comparing import to_compare
-from shardline.torch.optimizers import load_state_dict_uncast
 from shardline.torch.tensors import dtype_named
+from shardline.torch.uncasting import load_state_dict_uncast
 from shardline.torch.values import to_plain
 
 Moments = dict[str, torch.Tensor]

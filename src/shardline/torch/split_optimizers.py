@@ -16,8 +16,9 @@ from torch.optim import Optimizer
 from shardline import InvalidInputError, Shard
 from shardline.adapter import Contents, Tensor
 from shardline.torch.modules import unwrapped_modules
-from shardline.torch.optimizers import load_state_dict_uncast, numbers_of, parameters_of
+from shardline.torch.optimizers import numbers_of, parameters_of
 from shardline.torch.tensors import dtype_named
+from shardline.torch.uncasting import load_state_dict_uncast
 from shardline.torch.values import is_equal
 
 

@@ -6,6 +6,7 @@ import pytest
 import torch
 from harness import PATIENCE
 from torch import nn
+from torch_ranks import on_ranks
 
 from shardline import InvalidInputError
 from shardline.torch import Checkpointer
@@ -59,3 +60,40 @@ def test_a_list_that_has_kept_its_length_comes_back_as_it_was_saved(healthy):
     saved["scheduler"].milestones, state["scheduler"].milestones = [10, 20, 30], [1, 2, 3]
     restore(healthy, saved, state)
     assert state["scheduler"].milestones == [10, 20, 30]
+
+
+class Stages(torch.optim.lr_scheduler.LRScheduler):
+    """Its list has a rate for each stage of the training, under a name that torch uses for lists by group."""
+
+    def __init__(self, optimizer, key):
+        super().__init__(optimizer)
+        setattr(self, key, [0.0] * 3)
+
+    def get_lr(self):
+        return [1.0]
+
+
+def resume_with_stages(store, run, keys):
+    restored = {}
+    for key in keys:
+        with Checkpointer(store, f"{run} {key}", timeout=PATIENCE) as ckpt:
+            for is_resumed in False, True:
+                optimizer = torch.optim.SGD((model := nn.Linear(2, 2)).requires_grad_(False).parameters(), 1.0)
+                state = {"model": model.apply(zero), "optimizer": optimizer, "scheduler": Stages(optimizer, key)}
+                if is_resumed:
+                    ckpt.restore(state)
+                else:
+                    setattr(state["scheduler"], key, list(SCALES))
+                    ckpt.commit(1, state)
+        restored[key] = tuple(getattr(state["scheduler"], key))
+    return restored
+
+
+def zero(module):
+    for each in module.parameters():
+        nn.init.zeros_(each)
+
+
+def test_a_list_that_only_has_the_name_of_one_by_group_stays_whole(healthy):
+    keys = "max_lrs", "min_lrs", "base_lrs"
+    assert on_ranks(healthy, 2, resume_with_stages, secrets.token_hex(8), keys) == [dict.fromkeys(keys, SCALES)] * 2
