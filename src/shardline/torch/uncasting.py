@@ -56,10 +56,9 @@ def _load_optimizer(optimizer: torch.optim.Optimizer, state: Any, former_dtype: 
     loaded = {path: item for at, each in parameters.items() for path, item in _walk((at,), optimizer.state[each])}
 
     def is_only_cast(path: Path) -> bool:
-        was, now, parameter = given.get(path), loaded[path], parameters[path[0]]
-        if not all(isinstance(each, torch.Tensor) for each in (saved.get(path), was, now)):
+        if not all(isinstance(each.get(path), torch.Tensor) for each in (saved, given, loaded)):
             return False
-        assert was is not None
+        was, now, parameter = given[path], loaded[path], parameters[path[0]]
         is_cast = saved[path].dtype == was.dtype != now.dtype == parameter.dtype
         return is_cast and was.dtype != former_dtype(parameter) and _is_cast_of(was, now)
 
@@ -84,13 +83,13 @@ def _walk(path: Path, value: Any) -> Iterator[tuple[Path, Any]]:
 
 def _mended(path: Path, loaded: Any, given: dict[Path, Any], uncast: dict[Path, torch.Tensor]) -> Any:
     """Torch also rebuilds each iterable from a generator. A deque so loses its bound, and a string gets the repr."""
-    was = given.get(path)
+    was: Any = given.get(path)
     if isinstance(loaded, dict):
         for key, item in list(loaded.items()):
             loaded[key] = _mended((*path, key), item, given, uncast)
-    elif type(loaded) in _SEQUENCES and type(was) is type(loaded):
+    elif (kind := type(loaded)) in _SEQUENCES and isinstance(was, kind):
         items = (_mended((*path, at), item, given, uncast) for at, item in enumerate(loaded))
-        return deque(items, loaded.maxlen or was.maxlen) if type(was) is deque else type(loaded)(items)
+        return deque(items, loaded.maxlen or was.maxlen) if kind is deque else kind(items)
     elif isinstance(was, str) and isinstance(loaded, str) and loaded.startswith("<generator "):
         return was
     return uncast.get(path, loaded)
