@@ -23,6 +23,8 @@ TREES = f"{HIDDEN_PREFIX}tree"
 """The name of the PerRank value that has a `RankEntry`. A tree's name is this, a dash and its hash."""
 SOURCE = f"{HIDDEN_PREFIX}source/"
 """Begins the names under which an import keeps its source's side files and headers."""
+RENAMED = f"{HIDDEN_PREFIX}renamed-"
+"""Begins the names under which a branch keeps the `rename` that its job has restored with."""
 ARRAY, PLACED, OBJECT = "array", "placed", "object"
 """Kinds of notes: a NumPy array, a leaf whose place on a rank only the program can say, and an object's state."""
 ITSELF = "\0"
@@ -207,4 +209,4 @@ def is_tree(name: str) -> bool:
 
 def is_hidden(name: str) -> bool:
     """Whether the entry is none of the program's."""
-    return is_tree(name) or name.startswith(SOURCE) or name == OWN_COPIES
+    return is_tree(name) or name.startswith((SOURCE, RENAMED)) or name == OWN_COPIES

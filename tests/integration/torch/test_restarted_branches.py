@@ -96,6 +96,60 @@ def test_a_branch_can_rename_more_later(branch):
     assert run_script(branch, {"model": layer(0)}, rename={"model.policy": "model"}) == {"model": 31}
 
 
+def nested():
+    return {"net": nn.ModuleDict({"net": layer(0)})}
+
+
+def test_a_restart_keeps_its_work_if_the_old_name_is_within_the_new_one(healthy):
+    parent, run, options = secrets.token_hex(8), secrets.token_hex(8), {"host": healthy.host("host-0")}
+    with Checkpointer(healthy.store, parent, timeout=PATIENCE, **options) as ckpt:
+        ckpt.commit(10, {"net": nn.ModuleDict({"net": nn.ModuleDict({"net": layer(1)})})})
+
+    def branch():
+        return Checkpointer(healthy.store, run, start_from=(parent, 10), timeout=PATIENCE, **options)
+
+    for wanted in 1, 11, 21:
+        assert run_script(branch, nested(), rename={"net.net": "net"}) == {"net.net": wanted}
+
+
+@pytest.mark.parametrize("rename", [{"model": "teacher"}, lambda name: name.replace("model", "teacher")])
+def test_the_student_never_goes_into_a_teacher_that_was_not_saved(branch, rename):
+    for wanted in (1, 0), (0, 7), (0, 7):
+        with branch() as ckpt:
+            last = ckpt.restore(state := {"teacher": layer(0), "model": layer(0)}, rename=rename, missing="skip")
+            assert tuple(values(state).values()) == wanted
+            ckpt.snapshot(last + 1, {"model": layer(7)})
+
+
+def test_a_key_may_move_away_what_the_branch_then_lacks(branch):
+    for wanted in 1, 11:
+        assert run_script(branch, {"model": layer(0)}, rename={"ema": "unused"}) == {"model": wanted}
+
+
+def test_a_key_that_is_added_later_is_applied_once(branch):
+    run_script(branch, {"model": layer(0), "ema": layer(0)})
+    for wanted in {"model": 12, "ema": 11}, {"model": 22, "ema": 21}:
+        assert (
+            run_script(branch, {"model": layer(0), "ema": layer(0)}, rename={"ema": "model", "model": "ema"}) == wanted
+        )
+
+
+def test_a_checkpoint_that_does_not_record_its_rename_is_judged_by_its_names(branch, monkeypatch):
+    rename = {"model": "model.policy"}
+    with monkeypatch.context() as as_in_an_earlier_release:
+        as_in_an_earlier_release.setattr("shardline.worker.adapting.entry_for", lambda _: {})
+        run_script(branch, with_head(), rename=rename, missing="skip")
+    for wanted in 10, 20:
+        assert run_script(branch, with_head(), rename=rename) == {"model.policy": wanted + 1, "model.value": wanted}
+
+
+def test_the_record_is_none_of_the_program_s_names(branch):
+    run_script(branch, {"net": layer(0)}, rename={"ema": "net"})
+    with branch() as ckpt:
+        assert not ckpt.describe().values
+        assert ckpt.restore({"net": layer(0)}, rename={"ema": "net"}, unexpected="raise") == 11
+
+
 def test_a_reader_of_a_branch_still_renames(branch):
     run_script(branch, {"model": layer(0), "ema": layer(0)})
     with branch(read_only=True) as ckpt:

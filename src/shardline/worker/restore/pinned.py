@@ -179,6 +179,10 @@ class Pinned:
         self._fill_aside(values)
         return values
 
+    def hidden_values(self, prefix: str) -> list[Any]:
+        """Return those that Shardline has saved for itself under names that begin so."""
+        return list(self.read_aside(self._all.names_under(prefix)).values())
+
     def fill(self, state: State, **options: Unpack[RestoreOptions]) -> RestoreReport:
         """Fill the state in place. Hosts share the reading only in the first call, so make that the large one."""
         return self.fill_flat(without_collections(partial(FlatState, state)), **options)
