@@ -93,7 +93,9 @@ _SNAPSHOT_BUGS = {
         {"if arriving.checksums() != request.checksums": "if False"},
     ),
     "parts-not-found": Bug("fifth promise", "agent/server.py", {"in find_parts(folder)": "in ()"}),
-    "spilled-bytes-lost": Bug("fifth promise", "agent/save/moving.py", {"await copy.fill(source)": "pass"}),
+    "spilled-bytes-lost": Bug(
+        "fifth promise", "agent/save/moving.py", {"await copy.fill(source, is_sealed=sealed is not None)": "pass"}
+    ),
     "partner-never-uploads": Bug(
         "fifth promise|restart", "agent/save/saves.py", {" or part.layout_digest in view.fallbacks": ""}
     ),

@@ -269,27 +269,47 @@ def test_damage_on_the_disk_costs_it_only_if_both_copies_are_hit(harm, hosts, mo
     play(script, SHAPE)
 
 
+async def strand_a_part_without_a_seal(cluster: Cluster, history: History, ranks: int) -> None:
+    def cut_off_host0(self: Planner, *arguments: Any) -> bool:
+        if arguments[0].is_snapshot and arguments[0].barrier.is_complete and not cluster.network.cuts:
+            cut_off(cluster, ["host0"])
+        return passes(self, *arguments)
+
+    passes = Planner.passes_by_earlier_plan
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(Planner, "passes_by_earlier_plan", cut_off_host0)
+        program = Program([Action("save"), Action("snapshot"), FOR_GOOD], ranks, uses_all_hosts=True)
+        job = Job(cluster, history, MODEL, program)
+        assert await job.changed.until(lambda: "staged" in job.outcomes, 30)
+    job.kill()
+    await asyncio.sleep(1)
+    assert [part.status for part in launches_on(cluster, "host0")[0].saves.own.values()] == [None]
+
+
 @pytest.mark.parametrize(("needs_memory", "ranks"), [(False, 2), (True, 2), (True, 6)])
 def test_a_host_keeps_a_part_which_the_leader_may_have_found_whole(needs_memory: bool, ranks: int) -> None:
     async def script(cluster: Cluster, history: History) -> None:
-        def cut_off_host0(self: Planner, *arguments: Any) -> bool:
-            if arguments[0].is_snapshot and arguments[0].barrier.is_complete and not cluster.network.cuts:
-                cut_off(cluster, ["host0"])
-            return passes(self, *arguments)
-
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(Planner, "passes_by_earlier_plan", cut_off_host0)
-            program = Program([Action("save"), Action("snapshot"), FOR_GOOD], ranks, uses_all_hosts=True)
-            job = Job(cluster, history, MODEL, program)
-            assert await job.changed.until(lambda: "staged" in job.outcomes, 30)
-        job.kill()
-        await asyncio.sleep(1)
-        assert [part.status for part in launches_on(cluster, "host0")[0].saves.own.values()] == [None]
+        await strand_a_part_without_a_seal(cluster, history, ranks)
         if needs_memory:
             cluster.need_memory("host0")
         await asyncio.sleep(1)
         assert bool(bytes_held_on(cluster, "host0", MODEL.run)) != needs_memory
         await require_the_snapshot(cluster, history)
 
-    passes = Planner.passes_by_earlier_plan
+    play(script, replace(SHAPE, hosts=2))
+
+
+@pytest.mark.parametrize("ranks", [2, 6])
+@pytest.mark.parametrize("harm", [flip_bits, lambda path: os.truncate(path, 9)], ids=["flipped", "cut"])
+def test_damage_to_a_part_that_was_spilled_before_its_seal_is_never_committed(harm, ranks: int) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        await strand_a_part_without_a_seal(cluster, history, ranks)
+        cluster.need_memory("host0")
+        await asyncio.sleep(1)
+        for path in cluster.host_folders.files("spill/host0/*/bytes"):
+            harm(path)
+        cluster.memory_losses.append((cluster.loop.now, "host0"))
+        heal(cluster)
+        assert await step_of(restart(cluster, history), history, 400) == 1
+
     play(script, replace(SHAPE, hosts=2))

@@ -20,9 +20,9 @@ import numpy as np
 from shardline import linux
 from shardline.agent.save import files, memory
 from shardline.agent.save.folder import HostFolder, PartFolder
-from shardline.agent.save.sealed import TAKEN, CopyLostError, InMemory, OnDisk, SealedPart
+from shardline.agent.save.sealed import TAKEN, CopyLostError, InMemory, OnDisk, SealedPart, unsealed_checksums
 from shardline.agent.save.wear import Wear
-from shardline.limits import DISK_HUNG_SECONDS, MIB
+from shardline.limits import BLOCK_BYTES, DISK_HUNG_SECONDS, MIB
 from shardline.native.direct_io import round_up, write_all
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
@@ -142,9 +142,14 @@ class DiskCopy:
         """The buffer is aligned, and has room for whole pages."""
         await self._disk.call(self._write, address, buffer[: round_up(size)])
 
-    async def fill(self, source: InMemory) -> None:
+    async def fill(self, source: InMemory, is_sealed: bool = True) -> None:
+        """Bytes that no seal has checksums for get their own."""
+
         def write(address: int, buffer: memoryview) -> None:
             source.copy_to(buffer, address, size := min(DISK_PIECE_BYTES, source.size - address))
+            if not is_sealed:
+                found = unsealed_checksums(address, buffer[:size])
+                checksums[address // BLOCK_BYTES :][: len(found)] = found
             self._write(address, buffer[: round_up(size)])
 
         async def lane() -> None:
@@ -152,10 +157,13 @@ class DiskCopy:
             for address in addresses:
                 await self._disk.call(write, address, buffer)
 
+        checksums = np.zeros(-(-source.size // BLOCK_BYTES), np.uint64)
         addresses, count = iter(range(0, source.size, DISK_PIECE_BYTES)), lanes(_WRITES_AT_ONCE, DISK_PIECE_BYTES)
         await run_all((lane() for _ in range(count)), count)
         if source.is_overwritten:
             raise CopyLostError(TAKEN)
+        if not is_sealed:
+            self.content = self.content.with_checksums(checksums)
 
     async def describe(self, part: SealedPart, standing: files.Standing) -> None:
         """`part` has this copy as its content."""

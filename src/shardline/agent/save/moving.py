@@ -18,7 +18,7 @@ from shardline.agent.save.folder import HostFolder
 from shardline.agent.save.keeping import Keeper
 from shardline.agent.save.mirror import Mirrors
 from shardline.agent.save.sealed import CopyLostError, InMemory, Lost, OnDisk, SealedPart
-from shardline.agent.save.state import HostSaveState, StateOnHost
+from shardline.agent.save.state import HostSaveState, StateOnHost, require_as_staged
 from shardline.format.records import Attempt, SaveOutcome
 from shardline.limits import ARENAS, RETRY_SECONDS
 from shardline.plan.footing import Footing
@@ -239,14 +239,13 @@ class Mover:
         else:
             assert part.layout is not None
             source = part.in_arenas(np.array([[at, 0, size] for at, size in enumerate(part.layout.arena_sizes)]))
-        copy = DiskCopy(self._disk)
+        copy, stagings = DiskCopy(self._disk), part.stagings
         try:
             if not isinstance(source, InMemory):
                 raise CopyLostError("Its bytes are gone.")
             await copy.create(folder, source.size, is_budgeted)
-            await copy.fill(source)
-            if sealed:
-                await self._describe(part, copy)
+            await copy.fill(source, is_sealed=sealed is not None)
+            await (self._describe(part, copy) if sealed else require_as_staged(stagings))
         except BaseException:
             copy.remove()
             raise

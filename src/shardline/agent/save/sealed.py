@@ -17,7 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from shardline.errors import DataLossError
-from shardline.format.segments import Scattered, checksum_blocks
+from shardline.format.segments import Scattered, checksum_blocks, spans_of
 from shardline.limits import BLOCK_BYTES, KIB, SECTION_BYTES
 from shardline.native.copy import Copies
 from shardline.native.direct_io import ALIGNMENT, neighbours, read_ranges_of, round_up, set_direct
@@ -32,6 +32,7 @@ from shardline.runtime.tasks import in_thread, maybe_in_thread, run_all
 from shardline.runtime.threads import ThreadPool
 
 TAKEN = "A worker has written to the arena of this snapshot."
+_CUT_SHORT = "Its copy on the host's disk is cut short."
 _SECTIONS_AT_ONCE = 8
 _FETCHED_BYTES = 2048 * KIB
 _GATHERED_BYTES = 32 * KIB
@@ -145,13 +146,11 @@ class OnDisk:
     def __init__(self, file: SharedMemory, places: Ints) -> None:
         self.arenas, self.places = list[Arena](), places
         self._file, self._addresses = file, starts_of(places[:, 2])
-        self._is_direct = len(places) == 1 and not places.item(0, 1)
+        self._is_direct = self._may_bypass_the_cache()
         set_direct(file.fd, self._is_direct)
 
-    def select(self, places: Ints, arena_sizes: Sequence[int]) -> "OnDisk":
-        """Return the bytes at those places of the arenas, which lie end to end in the file."""
-        (numbers, offsets, sizes), starts = places.T, starts_of(np.array(arena_sizes, np.int64))
-        return OnDisk(self._file, np.column_stack([np.zeros_like(numbers), starts[numbers] + offsets, sizes]))
+    def with_checksums(self, checksums: NDArray[np.uint64]) -> "Unsealed":
+        return Unsealed(self._file, self.places, checksums, int(self.places[:, 2].sum()))
 
     async def read(self, address: int, size: int) -> Scattered:
         return Scattered.of(await self.read_bytes(address, size))
@@ -162,7 +161,7 @@ class OnDisk:
         def read_runs() -> memoryview:
             if not self._is_direct:
                 runs = _cut(self.places, self._addresses, address, size).tolist()
-                return memoryview(b"".join(os.pread(self._file.fd, length, offset) for _, offset, length in runs))
+                return memoryview(b"".join(self._read_run(offset, length) for _, offset, length in runs))
             buffer = for_a_disk(round_up(size + (head := address % ALIGNMENT)))
             for group in neighbours(wanted or [(address, size)], _GAP_BYTES_MAX):
                 start, length = group[0][0], sum(group[-1]) - group[0][0]
@@ -176,8 +175,50 @@ class OnDisk:
         except OSError as error:
             raise CopyLostError(f"Its copy on the host's disk cannot be read: {error.strerror}.") from None
         if len(data) < size:
-            raise CopyLostError("Its copy on the host's disk is cut short.")
+            raise CopyLostError(_CUT_SHORT)
         return data
+
+    def _may_bypass_the_cache(self) -> bool:
+        return len(self.places) == 1 and not self.places.item(0, 1)
+
+    def _read_run(self, offset: int, size: int) -> bytes | memoryview:
+        return os.pread(self._file.fd, size, offset)
+
+
+class Unsealed(OnDisk):
+    """Arenas that went to the disk before their part had a seal, end to end in one file.
+
+    Each read is checked against the checksums that were taken of the file's blocks on their way there. Those of the
+    seal are made from such reads, and would otherwise vouch for the disk's rot.
+    """
+
+    def __init__(self, file: SharedMemory, places: Ints, checksums: NDArray[np.uint64], file_size: int) -> None:
+        super().__init__(file, places)
+        self._checksums, self._file_size = checksums, file_size
+
+    def select(self, places: Ints, arena_sizes: Sequence[int]) -> "Unsealed":
+        """Return the bytes at those places of the arenas."""
+        (numbers, offsets, sizes), starts = places.T, starts_of(np.array(arena_sizes, np.int64))
+        in_file = np.column_stack([np.zeros_like(numbers), starts[numbers] + offsets, sizes])
+        return Unsealed(self._file, in_file, self._checksums, self._file_size)
+
+    def _may_bypass_the_cache(self) -> bool:
+        return False
+
+    def _read_run(self, offset: int, size: int) -> bytes | memoryview:
+        if not size:
+            return b""
+        start, stop = offset - offset % BLOCK_BYTES, min(round_up(offset + size, BLOCK_BYTES), self._file_size)
+        if len(blocks := memoryview(super()._read_run(start, stop - start))) < stop - start:
+            raise CopyLostError(_CUT_SHORT)
+        found = unsealed_checksums(start, blocks)
+        if not np.array_equal(found, self._checksums[start // BLOCK_BYTES :][: len(found)]):
+            raise CopyLostError("Its copy on the host's disk is damaged.")
+        return blocks[offset - start :][:size]
+
+
+def unsealed_checksums(address: int, blocks: memoryview) -> NDArray[np.uint64]:
+    return checksum_blocks(0, address, spans_of(blocks))
 
 
 class Lost:
