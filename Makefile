@@ -7,15 +7,21 @@ BIN := .venv/bin
 PIP := $(BIN)/pip install -qq --disable-pip-version-check
 TRAINERS_BIN := .venv-trainers/bin
 TRAINERS_PIP := $(TRAINERS_BIN)/pip install -qq --disable-pip-version-check --constraint tests/trainers/constraints.txt
+TEST_PACKAGES := hypothesis pytest pytest-timeout pytest-xdist
 SOURCES := pyproject.toml $(wildcard src/shardline/native/*.[ch])
 GET_ETCD := $(if $(SHARDLINE_ETCD),,.ci/get-program $(BIN) etcd etcd-server)
 GET_MINIO := .ci/get-conda-program $(BIN) minio minio-server
 
 # Tests are handed out one at a time, in order. Otherwise one process would get all of the slow ones, which come first.
-PYTEST := $(BIN)/pytest --dist load --maxschedchunk 1
+# `sort -rn build/durations/*.tsv | head` shows the slowest of the last run.
+IN_TURN = --dist load --maxschedchunk 1 --durations-file=build/durations/$@.tsv
 
-# Most tests run a store of a dozen processes, which mostly wait, so each test gets about two cores.
-JOBS ?= $(shell n=$$(($$(nproc) / 2)); echo $$((n < 2 ? 2 : n)))
+# Most tests run a store of a dozen processes, which mostly wait, so one test for each core leaves room for the others.
+JOBS ?= $(shell n=$$(nproc); echo $$((n < 2 ? 2 : n)))
+
+# The large tests get their few packages and programs from a folder that can be copied to another machine.
+LARGE := build/large
+LARGE_PYTEST := PYTHONPATH="$(CURDIR)/src:$(CURDIR)/$(LARGE)" PATH="$(CURDIR)/$(LARGE)/bin:$$PATH" $(PYTHON) -m pytest
 
 # Each is a version of conda's Python, one of torch and one of NumPy. Python 3.12.1 refuses threads at exit.
 OLDEST := 3.11-2.6-1.26
@@ -33,17 +39,17 @@ VERSION_TESTS := $(wildcard tests/integration/torch/test_dcp_*.py) tests/integra
 # The simulator makes about 60 faults a seed.
 SEEDS ?= 10000
 
-.PHONY: rest-real rest-simulated machines machine-arm machine-nfs
-.PHONY: demo test-unit test test-all test-trainers test-pythons environments simulate simulate-coverage faults faults-short slurm wheel
+.PHONY: demo test-unit test test-all test-trainers test-pythons test-large pack-large packages environments wheel
+.PHONY: rest-real rest-simulated trainers-newest trainers-oldest large-real large-simulated
+.PHONY: simulate simulate-coverage faults faults-short slurm machines machine-arm machine-nfs
 
 demo: .venv/installed
 	$(BIN)/shardline demo
 
-# These tests run no store, so each needs only one core.
 test-unit: .venv/installed-dev
 	$(GET_ETCD)
 	$(GET_MINIO)
-	$(PYTEST) --numprocesses auto --maxprocesses 8 tests/unit tests/contract
+	$(BIN)/pytest $(IN_TURN) --numprocesses auto --maxprocesses 8 tests/unit tests/contract
 
 # tests/quick.txt lists the tests that this runs.
 test: .venv/installed-dev
@@ -55,39 +61,58 @@ test: .venv/installed-dev
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/lint-imports
-	$(PYTEST) --numprocesses $(JOBS) -m quick
+	$(BIN)/pytest $(IN_TURN) --numprocesses $(JOBS) --maxprocesses 16 -m quick
 
 test-all: test
 	$(MAKE) --jobs 2 --no-print-directory rest-real rest-simulated
 
-# A store of the history checker keeps about six cores busy, and its jobs time out on fewer.
+# These two need what `make test` has fetched.
 rest-real:
 	.ci/get-conda-program $(BIN) weed seaweedfs
 	.ci/get-npm-program $(BIN) azurite-blob azurite@3.35.0 2026-12-01
-	$(PYTEST) --numprocesses $$((($(JOBS) + 1) / 3)) -m 'not quick' --durations 5 tests/history
-	$(PYTEST) --numprocesses $(JOBS) -m 'not quick' --durations 15 --ignore tests/simulation --ignore tests/history
+	$(BIN)/pytest $(IN_TURN) --numprocesses $(JOBS) --maxprocesses 16 -m real
 
 # The simulator's time is virtual, so it can take the cores that the other tests leave idle, and give way to them.
 rest-simulated:
-	chrt --idle 0 $(PYTEST) --numprocesses $$((($(JOBS) * 3 + 1) / 4)) -m 'not quick' --durations 15 tests/simulation
+	chrt --idle 0 $(BIN)/pytest $(IN_TURN) --numprocesses $$((($(JOBS) * 3 + 1) / 4)) -m simulated tests/simulation
 
 # The trainers bring many packages, so they get an environment of their own. Each of these tests runs several ranks.
-test-trainers: .venv-trainers/installed
-	$(TRAINERS_BIN)/pytest --numprocesses $$(($(JOBS) / 2)) --maxprocesses 6 --dist load --maxschedchunk 1 tests/trainers
-	PYTHONPATH="$(CURDIR)/.venv-trainers/oldest" $(TRAINERS_BIN)/pytest --numprocesses $$(($(JOBS) / 2)) --maxprocesses 4 \
-		$(addprefix tests/trainers/test_,deepspeed.py transformers.py differential.py)
+test-trainers: trainers-oldest
+
+trainers-newest: .venv-trainers/installed
+	$(TRAINERS_BIN)/pytest $(IN_TURN) --numprocesses $$((($(JOBS) + 1) / 3)) --maxprocesses 6 -m trainers tests/trainers
+
+trainers-oldest: trainers-newest
+	PYTHONPATH="$(CURDIR)/.venv-trainers/oldest" $(TRAINERS_BIN)/pytest $(IN_TURN) --numprocesses $$((($(JOBS) + 1) / 3)) \
+		--maxprocesses 4 $(addprefix tests/trainers/test_,deepspeed.py transformers.py differential.py)
 
 test-pythons: $(OTHER_PYTHONS:%=test-on-%)
 test-on-$(OLDEST): EXIT_TESTS :=
 test-on-3.12.1-%: VERSION_TESTS := tests/integration/torch/test_places.py
 
 # For example `make test-on-3.12-2.8-2 VERSION_TESTS=tests/integration/torch`.
-.PRECIOUS: .venv-3.%/installed
+.PRECIOUS: .venv-3.%/packages .venv-3.%/installed
 test-on-%: .venv-%/installed
-	PATH="$$PATH:$(CURDIR)/$(BIN)" .venv-$*/bin/pytest --numprocesses 2 $(EXIT_TESTS) $(VERSION_TESTS)
+	PATH="$$PATH:$(CURDIR)/$(BIN)" .venv-$*/bin/pytest $(IN_TURN) --numprocesses 2 $(EXIT_TESTS) $(VERSION_TESTS)
 
-# Two installs at once would write the same files in src/.
-environments: .venv/installed-dev .venv-trainers/installed $(OTHER_PYTHONS:%=.venv-%/installed)
+# `packages` may run beside anything. But each install of Shardline rewrites files in src/, so `environments` runs alone.
+packages: .venv-trainers/packages $(OTHER_PYTHONS:%=.venv-%/packages)
+environments: .venv/installed-dev .venv/installed-wheel .venv-trainers/installed $(OTHER_PYTHONS:%=.venv-%/installed)
+
+# tests/support/tiers.py lists the tests that this runs. They need about 32 cores.
+test-large: $(LARGE)/installed
+	$(MAKE) --jobs 2 --keep-going --no-print-directory large-real large-simulated
+
+# A store of the history checker keeps about six cores busy, and its jobs time out on fewer.
+large-real:
+	$(LARGE_PYTEST) $(IN_TURN) --numprocesses $$(($(JOBS) < 6 ? 1 : $(JOBS) / 6)) -m large tests/history
+
+large-simulated:
+	chrt --idle 0 env $(LARGE_PYTEST) $(IN_TURN) --numprocesses $$((($(JOBS) + 1) / 2)) -m large tests/simulation
+
+# Unpack this on a machine with the same Python and no registry, and run `make test-large` there.
+pack-large: $(LARGE)/installed
+	git ls-files | tar --create --gzip --file build/large.tar.gz --files-from - $(LARGE) src/shardline/native/*.so
 
 simulate: .venv/installed
 	PYTHONPATH=tests $(BIN)/python -m simulation run $(SEEDS) $(FIRST:%=--first %)
@@ -119,8 +144,7 @@ machine-arm machine-nfs: machine-%: .venv/installed
 
 # The wheel is built from the sdist. auditwheel checks which C libraries it needs, and gives it its manylinux tag.
 # Trying it takes micromamba, unless WHEEL_ENVIRONMENTS is empty.
-wheel: | $(BIN)/pip
-	$(PIP) auditwheel build patchelf
+wheel: .venv/installed-wheel
 	rm -rf build/package
 	$(BIN)/python -m build --quiet --outdir build/package
 	PATH="$(CURDIR)/$(BIN):$$PATH" $(BIN)/auditwheel repair --wheel-dir build/package build/package/*.whl
@@ -139,15 +163,35 @@ $(BIN)/pip:
 	$(PIP) --editable '.[dev]'
 	@touch $@ .venv/installed
 
-.venv-trainers/installed: $(SOURCES) $(wildcard tests/trainers/*.txt) | $(BIN)/pip
+.venv/installed-wheel: | $(BIN)/pip
+	$(PIP) auditwheel build patchelf
+	@touch $@
+
+.venv-trainers/packages: $(wildcard tests/trainers/*.txt) | $(BIN)/pip
 	$(BIN)/python -m venv .venv-trainers
-	$(TRAINERS_PIP) --editable '.[dev,torchtitan]' --requirement tests/trainers/requirements.txt
-	$(TRAINERS_PIP) --no-deps --requirement tests/trainers/requirements-no-deps.txt
+	$(TRAINERS_PIP) --requirement tests/trainers/requirements.txt
 	$(TRAINERS_PIP) --no-deps --upgrade --target .venv-trainers/oldest --requirement tests/trainers/oldest.txt
 	@touch $@
 
-.venv-3.%/installed: $(SOURCES)
+.venv-trainers/installed: $(SOURCES) .venv-trainers/packages
+	$(TRAINERS_PIP) --editable '.[dev,torchtitan]' --requirement tests/trainers/requirements.txt
+	$(TRAINERS_PIP) --no-deps --requirement tests/trainers/requirements-no-deps.txt
+	@touch $@
+
+.venv-3.%/packages:
 	.ci/make-conda-env $(@D) 3.$*
-	$(@D)/bin/pip install -qq --disable-pip-version-check --editable '.[torch]' \
-		hypothesis pytest pytest-timeout pytest-xdist safetensors zstandard
+	@touch $@
+
+.venv-3.%/installed: $(SOURCES) .venv-3.%/packages
+	$(@D)/bin/pip install -qq --disable-pip-version-check --editable '.[torch]' $(TEST_PACKAGES) safetensors zstandard
+	@touch $@
+
+# The tests import src/, and not the copy of it that pip puts in the folder.
+$(LARGE)/installed: $(SOURCES)
+	$(MAKE) --no-print-directory .venv/installed
+	rm -rf $(LARGE)
+	$(PIP) --target $(LARGE) . $(TEST_PACKAGES)
+	rm -r $(LARGE)/shardline $(LARGE)/bin/*
+	.ci/get-program $(LARGE)/bin etcd etcd-server
+	.ci/get-conda-program $(LARGE)/bin minio minio-server
 	@touch $@

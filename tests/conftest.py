@@ -6,12 +6,13 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from durations import Durations
 from harness import Cluster
 from hosted import Hosted
 from hypothesis import HealthCheck, settings
 from other_servers import Azurite, SeaweedFS
 from s3_server import S3Server
-from tiers import is_quick, turn
+from tiers import SLOWEST_FIRST, position, tier_of
 
 # Property tests draw the same examples every time. `--hypothesis-profile random` draws new ones.
 settings.register_profile(
@@ -35,12 +36,20 @@ if not Path("/dev/nvidiactl").exists():
 collect_ignore = ["trainers"]  # They run only when the folder is named, as `make test-trainers` does.
 
 
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--durations-file", type=Path, help="write each test's seconds and outcome there as it ends")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    if (path := config.getoption("durations_file")) and not hasattr(config, "workerinput"):
+        config.pluginmanager.register(Durations(path))
+
+
 @pytest.hookimpl(tryfirst=True)  # The marker must be there before `-m` looks for it.
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    items.sort(key=lambda item: turn(item.nodeid))
+    items.sort(key=lambda item: position(item.nodeid, SLOWEST_FIRST))
     for item in items:
-        if is_quick(item.nodeid):
-            item.add_marker(pytest.mark.quick)
+        item.add_marker(tier_of(item.nodeid))
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -239,6 +239,8 @@ _WRONG_CENSUSES = {
 BUGS |= {name: bug for name, (_, bug) in _WRONG_CENSUSES.items()}
 _CASES |= {name: case for name, (case, _) in _WRONG_CENSUSES.items()}
 _AFTERMATHS |= dict.fromkeys(["only-whole-snapshot-overwritten", "parts-not-found", "spilled-bytes-lost"], DRILLS_ALONE)
+SCRIPTED = [name for name in BUGS if name in _CASES]
+"""`hunt` runs one scripted case for each of these, and searches random seeds for the others."""
 _TESTS = Path(__file__).parents[1]
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from history import planted
 
-from simulation.planted import BUGS, hunt
+from simulation.planted import BUGS, SCRIPTED, hunt
 from simulation.report import describe
 from simulation.scenario import simulate
 from simulation.serverless.scenario import NO_SERVERS
@@ -57,8 +57,14 @@ def test_every_planted_bug_still_fits_the_source() -> None:
 
 
 @pytest.mark.timeout(3600)  # most take a few seeds, but the blend takes some hundred, and any change draws anew
-@pytest.mark.parametrize("bug", BUGS)
-def test_a_planted_bug_is_found(bug: str) -> None:
+@pytest.mark.parametrize("bug", [name for name in BUGS if name not in SCRIPTED])
+def test_a_planted_bug_is_found_by_random_seeds(bug: str) -> None:
+    is_found, how = hunt(bug, seeds=2000, jobs=2)
+    assert is_found, how
+
+
+@pytest.mark.parametrize("bug", SCRIPTED)
+def test_a_planted_bug_is_found_by_its_scripted_case(bug: str) -> None:
     is_found, how = hunt(bug, seeds=2000, jobs=2)
     assert is_found, how
 
