@@ -159,6 +159,19 @@ def test_an_agent_holds_a_window_and_not_the_checkpoint(cluster: Cluster) -> Non
     assert peak_memory_bytes(cluster.agent("reader-0")) < 256 * MIB
 
 
+def test_an_agent_s_memory_stays_small_when_every_fetch_must_be_decoded(cluster: Cluster) -> None:
+    """Each fetch under way then has a buffer beside its slot. With eight pairs under way that took 419 MiB."""
+    whole = np.arange(1 << 27, dtype=np.int64).reshape(1 << 14, -1)  # 1 GiB
+    with cluster.launch("window", 1, stall_limit=PATIENCE) as job:
+        assert job.ranks[0].save(1, {"w": whole}).wait().status == "committed"
+    cluster.until_full_width("window")
+    whole[...] = 0
+    with cluster.launch("window", 1, site="reader", read_only=True) as job, cluster.frozen("node-1"):
+        job.ranks[0].restore({"w": whole})
+    assert whole[-1, -1] == whole.size - 1
+    assert peak_memory_bytes(cluster.agent("reader-0")) < 320 * MIB
+
+
 def test_a_host_may_want_more_buckets_than_one_request_can_name(healthy: Cluster) -> None:
     """As one that reads columns of 40 million chunks does."""
     with healthy.launch("many-buckets", 1) as job:

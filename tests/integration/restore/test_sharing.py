@@ -250,7 +250,6 @@ def test_a_host_reads_once_what_its_ranks_read_aside_one_after_the_other(cluster
     with cluster.launch("run", 3, site="reader", hosts=1) as job, contextlib.ExitStack() as stack:
         pins = [stack.enter_context(each.pin()) for each in job.ranks]
         assert pins[0] and pins[0].read_aside("a") == {"a": "first"}
-        read = cluster.bytes_out_of_nodes()
-        assert [each.read_aside("a") for each in pins[1:] if each] == [{"a": "first"}] * 2
-        assert cluster.bytes_out_of_nodes() == read
+        with cluster.frozen(*(node.name for node in cluster.processes("node"))):
+            assert [each.read_aside("a") for each in pins[1:] if each] == [{"a": "first"}] * 2
         assert [each.read_aside("b") for each in pins if each] == [{"b": "second"}] * 3

@@ -113,6 +113,8 @@ class BlockFetcher:
         # An owner must give up on a slow reader well before the other readers give up on the owner.
         self._patience = min(KEEP_SECONDS, timeout / 8)
         self.nonce, self._began = clock.new_id(), clock.now()
+        self.has_pairs = False
+        """Whether the planned fetches have up to twice their usual size."""
         self._seat = Seat()
         self._owners = restore_api.Owners(is_ready=False)
         self._partitions: dict[int, Partition] = {}
@@ -173,7 +175,9 @@ class BlockFetcher:
             self._sections = sections_of(owned + direct)
             self._unlocated = await get_segments(self._context.leader, self._save, self._all_sections)
         await self._locate()
-        return in_pairs(fetches, self._is_only_on_nodes) or fetches
+        paired = in_pairs(fetches, self._is_only_on_nodes)
+        self.has_pairs = paired is not None
+        return paired or fetches
 
     @contextlib.asynccontextmanager
     async def sharing(self, restore: api.RestoreId, ranks: Callable[[], list[int]]) -> AsyncIterator[None]:

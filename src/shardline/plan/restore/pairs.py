@@ -1,6 +1,6 @@
 """Joins a small restore's fetches from nodes in pairs, since each costs an agent's event loop several requests.
 
-A pair is no larger than the extent of a large restore. journal/fewer-requests.md has what that gains.
+The host then has fewer under way, so it needs no more memory. journal/fewer-requests.md has what that gains.
 """
 
 from collections.abc import Callable
