@@ -57,7 +57,7 @@ class Router(LeaderClient):
 
     async def sweep(self, run: str) -> None:
         """Return when the run's dead saves are deleted, whoever has left them."""
-        await (await self._route(run).own()).sweep()
+        await self._route(run).sweep()
 
     async def close(self, is_patient: bool) -> None:
         """If it `is_patient`, it first finishes what the requests have set off, such as deletions."""
@@ -105,12 +105,13 @@ class _Route:
         self._own: RunCoordinator | None = None
         self._running = contextlib.AsyncExitStack()
         self._starting = asyncio.Lock()
-        self._needs_leader = self._is_of_older_format = self._ends_jobs = False
+        self._needs_leader = self._is_of_older_format = self._ends_jobs = self._may_change = False
         self._refusal: VersionError | None = None
         self._may_write, self._looks_for_leader, self._has_a_launch = True, True, False
 
     async def call(self, request: Message, reply_type: type[R], held_seconds: float) -> R:
         self._needs_leader |= isinstance(request, operator_api.Flush)
+        self._may_change |= not _only_looks(request)
         # The verb's own launch must outlive any job. And to find a step lost, one may have to read all of it.
         self._has_a_launch |= isinstance(request, api.HostStatus)
         is_long = isinstance(request, operator_api.Remove) and request.gives_up == "lost"
@@ -127,12 +128,13 @@ class _Route:
         is_removal = isinstance(request, operator_api.Remove) and request.gives_up == "run"
         if (is_removal or isinstance(request, operator_api.Rewind)) and not self._ends_jobs:
             self._ends_jobs, self._own = True, None if self._refusal else self._own
-        own = await self.own()
-        if self._refusal and isinstance(request, api.HostStatus | operator_api.Flush) and not is_reader:
+        own = await self._coordinator()
+        is_refused = isinstance(request, api.HostStatus | operator_api.Flush | operator_api.Remove) and not is_reader
+        if self._refusal and is_refused:
             raise self._refusal
         if is_reader and self._may_write and self._is_of_older_format:  # its pin would shut that release's jobs out
             self._may_write, self._own = False, None
-            own = await self.own()
+            own = await self._coordinator()
         try:
             reply = await own.handle(cast(Request, request))
             for info in reply.runs if isinstance(reply, operator_api.Status) else ():
@@ -147,7 +149,11 @@ class _Route:
                 raise self._refusal or own.failure from None
             raise
 
-    async def own(self) -> RunCoordinator:
+    async def sweep(self) -> None:
+        self._may_change = True
+        await (await self._coordinator()).sweep()
+
+    async def _coordinator(self) -> RunCoordinator:
         async with self._starting:
             if self._own is None or self._own.failure:
                 await self._running.aclose()
@@ -156,6 +162,7 @@ class _Route:
                 self._refusal = await refusal_by_older_job(own.entry, passes_silence=self._ends_jobs)
                 self._own = await RunCoordinator.beside(self._objects, self._run, False) if self._refusal else own
                 await self._running.enter_async_context(self._own.running(self._client))
+            self._own.allow_new_format(self._may_change)
             return self._own
 
     async def close(self, is_patient: bool) -> None:
@@ -191,6 +198,11 @@ async def _add_word_of_leader(info: operator_api.RunInfo, own: RunCoordinator) -
 def tier_of(leader: LeaderClient) -> Tier:
     """For a verb that moves bytes itself."""
     return open_tier(leader.client, leader.objects if isinstance(leader, Router) else None)
+
+
+def _only_looks(request: Message) -> bool:
+    is_dry_run = isinstance(request, operator_api.Remove) and request.is_dry_run
+    return is_dry_run or isinstance(request, _IN_THE_RECORDS | operator_api.GetStatus)
 
 
 def _run_of(request: Message) -> str:

@@ -22,7 +22,7 @@ from typing import NamedTuple, Protocol, TypeVar
 import msgspec
 
 from shardline.catalog import forks
-from shardline.errors import DataLossError, ShardlineError, StorageError, UnavailableError
+from shardline.errors import DataLossError, ShardlineError, StorageError, UnavailableError, VersionError
 from shardline.format import RECORD_FORMAT
 from shardline.format.records import Run, check_run_name
 from shardline.format.run_log import Entry, id_in, pack_entry, unpack_entry
@@ -74,6 +74,8 @@ class RunLog:
         self.run = check_run_name(run)
         self.attempt: Attempt = lambda step: step()
         """Carries out each step that asks the storage. Any of them may be repeated, however it has failed."""
+        self.may_raise_format = True
+        """An earlier release cannot open a run after any record of ours, so one who only looks must not write it."""
         self.mount = Mount()
         """As of the last `append`."""
         self._folder = layout.records(run)
@@ -94,6 +96,8 @@ class RunLog:
 
         After an error it may be, or may yet come to be until somebody else takes its number.
         """
+        if after.format < RECORD_FORMAT and not self.may_raise_format:
+            raise VersionError(f"Run {self.run!r} is of an earlier release, which could not open it after this.")
         if not after.origin:
             return False, await self._begin()
         self.mount = await self.attempt(self.objects.mount)

@@ -81,10 +81,22 @@ def read_out_of_reach(folder):
         assert reader.restore(state := {"w": numpy.zeros(9)}) == 1 and state["w"].all()
 
 
-@pytest.mark.parametrize("act", [verify, start_a_job, branch, keep_out_of_reach, read_out_of_reach])
+def dry_run_out_of_reach(folder):
+    with out_of_reach(folder):
+        assert [each.step for each in shardline.Admin(folder.store).remove_run("run", dry_run=True)] == [1]
+
+
+def dry_run(folder):
+    shardline.Admin(folder.store).remove_run("run", dry_run=True)
+
+
+ALLOWED = [verify, read_out_of_reach, dry_run_out_of_reach]
+
+
+@pytest.mark.parametrize("act", [*ALLOWED, start_a_job, branch, keep_out_of_reach, dry_run])
 def test_an_earlier_release_s_job_is_not_stopped_by_this_one(folder, older_job, act):
     """A job that meets such a record fails only at its deadline, so the test does not wait for that."""
-    with contextlib.nullcontext() if act in (verify, read_out_of_reach) else pytest.raises(VersionError):
+    with contextlib.nullcontext() if act in ALLOWED else pytest.raises(VersionError):
         act(folder)
     assert folder.entry("run").format < RECORD_FORMAT, "the running job cannot read its run's newest record"
     assert older_job.communicate("\n", PATIENCE)[0] == "committed\n"

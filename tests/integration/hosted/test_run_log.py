@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from shardline.catalog.run_log import RunLog
-from shardline.errors import DataLossError, UnavailableError
+from shardline.errors import DataLossError, UnavailableError, VersionError
 from shardline.objects.opening import make_store, open_objects
 from shardline.runtime.tasks import run_on_new_loop
 
@@ -52,6 +52,18 @@ def test_a_record_that_follows_one_of_an_older_format_has_this_release_s(tmp_pat
         first = await keep(log := RunLog(open_objects(str(tmp_path)), "run"), [1])
         await log.append(first, msgspec.structs.replace(first, format=6))
         assert (await RunLog(log.objects, "run").newest()).format == first.format > 6
+
+    run_on_new_loop(check())
+
+
+def test_one_who_only_looks_writes_no_record_after_one_of_an_older_format(tmp_path):
+    async def check():
+        first = await keep(log := RunLog(open_objects(str(tmp_path)), "run"), [1])
+        log.may_raise_format = False
+        with pytest.raises(VersionError, match="earlier release"):
+            await log.append(msgspec.structs.replace(first, format=first.format - 1), first)
+        assert await log.newest() == first
+        assert (await log.append(first, first))[0]
 
     run_on_new_loop(check())
 
