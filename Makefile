@@ -19,9 +19,9 @@ IN_TURN = --dist load --maxschedchunk 1 --durations-file=build/durations/$@.tsv
 # Most tests run a store of a dozen processes, which mostly wait, so one test for each core leaves room for the others.
 JOBS ?= $(shell n=$$(nproc); echo $$((n < 2 ? 2 : n)))
 
-# The large tests get their few packages and programs from a folder that can be copied to another machine.
+# The large tests get their few packages and programs from an environment that can be copied to another machine.
 LARGE := build/large
-LARGE_PYTEST := PYTHONPATH="$(CURDIR)/src:$(CURDIR)/$(LARGE)" PATH="$(CURDIR)/$(LARGE)/bin:$$PATH" $(PYTHON) -m pytest
+LARGE_PYTEST := env PATH="$(CURDIR)/$(LARGE)/bin:$$PATH" python -m pytest
 
 # Each is a version of conda's Python, one of torch and one of NumPy. Python 3.12.1 refuses threads at exit.
 OLDEST := 3.11-2.6-1.26
@@ -108,9 +108,9 @@ large-real:
 	$(LARGE_PYTEST) $(IN_TURN) --numprocesses $$(($(JOBS) < 6 ? 1 : $(JOBS) / 6)) -m large tests/history
 
 large-simulated:
-	chrt --idle 0 env $(LARGE_PYTEST) $(IN_TURN) --numprocesses $$((($(JOBS) + 1) / 2)) -m large tests/simulation
+	chrt --idle 0 $(LARGE_PYTEST) $(IN_TURN) --numprocesses $$((($(JOBS) + 1) / 2)) -m large tests/simulation
 
-# Unpack this on a machine with the same Python and no registry, and run `make test-large` there.
+# Unpack this on a machine that has the same Python at the same path, and run `make test-large` there. It needs no registry.
 pack-large: $(LARGE)/installed
 	git ls-files | tar --create --gzip --file build/large.tar.gz --files-from - $(LARGE) src/shardline/native/*.so
 
@@ -186,12 +186,11 @@ $(BIN)/pip:
 	$(@D)/bin/pip install -qq --disable-pip-version-check --editable '.[torch]' $(TEST_PACKAGES) safetensors zstandard
 	@touch $@
 
-# The tests import src/, and not the copy of it that pip puts in the folder.
+# It finds src/ by a relative path, so the tree may be unpacked anywhere.
 $(LARGE)/installed: $(SOURCES)
-	$(MAKE) --no-print-directory .venv/installed
-	rm -rf $(LARGE)
-	$(PIP) --target $(LARGE) . $(TEST_PACKAGES)
-	rm -r $(LARGE)/shardline $(LARGE)/bin/*
+	$(PYTHON) -m venv --clear $(LARGE)
+	$(LARGE)/bin/pip install -qq --disable-pip-version-check --editable . $(TEST_PACKAGES)
+	for file in $(LARGE)/lib/*/site-packages/*shardline*.pth; do echo ../../../../../src > $$file; done
 	.ci/get-program $(LARGE)/bin etcd etcd-server
 	.ci/get-conda-program $(LARGE)/bin minio minio-server
 	@touch $@
