@@ -93,7 +93,9 @@ _SNAPSHOT_BUGS = {
         {"if arriving.checksums() != request.checksums": "if False"},
     ),
     "parts-not-found": Bug("fifth promise", "agent/server.py", {"in find_parts(folder)": "in ()"}),
-    "spilled-bytes-lost": Bug("fifth promise", "agent/save/moving.py", {"await copy.fill(source)": "pass"}),
+    "spilled-bytes-lost": Bug(
+        "fifth promise", "agent/save/moving.py", {"await copy.fill(source, is_sealed=sealed is not None)": "pass"}
+    ),
     "partner-never-uploads": Bug(
         "fifth promise|restart", "agent/save/saves.py", {" or part.layout_digest in view.fallbacks": ""}
     ),
@@ -239,6 +241,8 @@ _WRONG_CENSUSES = {
 BUGS |= {name: bug for name, (_, bug) in _WRONG_CENSUSES.items()}
 _CASES |= {name: case for name, (case, _) in _WRONG_CENSUSES.items()}
 _AFTERMATHS |= dict.fromkeys(["only-whole-snapshot-overwritten", "parts-not-found", "spilled-bytes-lost"], DRILLS_ALONE)
+SCRIPTED = [name for name in BUGS if name in _CASES]
+"""`hunt` runs one scripted case for each of these, and searches random seeds for the others."""
 _TESTS = Path(__file__).parents[1]
 
 
