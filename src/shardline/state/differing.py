@@ -8,6 +8,7 @@ from typing import Any, NamedTuple, NoReturn
 from shardline.errors import InvalidInputError
 from shardline.format.values import Unreadable, pack_value, unpack_value
 from shardline.plan.boxes import Tensor
+from shardline.state.boxes import HeldBox, are_among
 from shardline.state.comparing import digest_of_packed
 from shardline.state.names import beginnings, gains_keys, items_of
 from shardline.state.own_copies import OwnCopies
@@ -36,9 +37,19 @@ def refuse_differing(problem: str, name: str) -> NoReturn:
 class DifferingValues:
     """The walk of a restore notes what the state asks for, and `settle` then says which copy of each it gets."""
 
-    def __init__(self, saved: Saved, asked: Collection[str], reader: Reader, copies: Callable[[], OwnCopies]) -> None:
-        """`asked` gets all names that the rank reads. A rank in its place never needs the `copies` of the others."""
-        self._saved, self._asked, self._reader, self._copies = saved, asked, reader, copies
+    def __init__(
+        self,
+        saved: Saved,
+        asked: Collection[str],
+        boxes: Callable[[], Iterable[HeldBox]],
+        reader: Reader,
+        copies: Callable[[], OwnCopies],
+    ) -> None:
+        """`asked` gets all names that the rank reads, and `boxes` then gives what it reads of the tensors.
+
+        A rank in its place never needs the `copies` of the others.
+        """
+        self._saved, self._asked, self._boxes, self._reader, self._copies = saved, asked, boxes, reader, copies
         self.values: list[str] = []
         self.branches: dict[str, Any] = {}
         """By name, what the state has in each branch that gets its keys from the checkpoint."""
@@ -111,7 +122,7 @@ class DifferingValues:
 
         A part of that share will do, unless a rank with another share had that part too.
         """
-        if not self._saved.is_own:
+        if not (self._saved.is_own and self._has_its_boxes()):
             return False
         asked, saved = self._share_in(self._asked), self._share_in(self._saved.own_leaves)
         if not all(map(self._is_own_leaf, asked - saved)):
@@ -120,6 +131,13 @@ class DifferingValues:
             return True
         asked, saved = ({*map(self._saved.listing.saved_name, each)} for each in (asked & saved, saved))
         return all(share == saved for share in self._copies().shares_of(saved) if asked <= share)
+
+    def _has_its_boxes(self) -> bool:
+        """A tensor that is new, or has been resized, shows nothing."""
+        if (marks := self._saved.own_boxes) is None:
+            return True
+        pairs = ((box, self._saved.listing.get(box.name)) for box in self._boxes())
+        return are_among((box for box, was in pairs if was and was.is_array and was.shape == box.global_shape), marks)
 
     def _is_own_leaf(self, name: str) -> bool:
         """Some leaves are stored in parts, whose names begin with theirs."""

@@ -14,9 +14,16 @@ from shardline.state.tree import PLACED, Branch, Note, Tree
 class Saved:
     """Has the tree that this rank saved, or else those of all ranks. All names are the new ones, after any `rename`."""
 
-    def __init__(self, listing: Listing, trees: list[Tree], own_values: Mapping[str, Any], is_own: bool) -> None:
+    def __init__(
+        self,
+        listing: Listing,
+        trees: list[Tree],
+        own_values: Mapping[str, Any],
+        is_own: bool,
+        own_boxes: bytes | None = None,
+    ) -> None:
         new_names = listing.new_names if listing.may_be_renamed else {}
-        self.listing, self.is_own = listing, is_own
+        self.listing, self.is_own, self.own_boxes = listing, is_own, own_boxes
         listed = new_names if listing.may_be_renamed else listing
         self.own_values = {new_names.get(name, name): value for name, value in own_values.items() if name in listed}
         self.is_exact = any(tree.is_exact for tree in trees)

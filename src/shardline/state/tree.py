@@ -53,14 +53,19 @@ class RankEntry(NamedTuple):
     """It is a list, even an empty one, if the rank has saved its own copies."""
     positions: bytes = b""
     """For each number in a tree's `own`, the position of its value in `values`, as an int32."""
+    boxes: bytes | None = None
+    """The marks of the rank's boxes, if it has saved its own copies with this release or a later one."""
+
+    def to_save(self) -> tuple[Any, ...]:
+        return tuple(self) if self.boxes is not None else self[:-1]
 
     @classmethod
     def unpack(cls, data: bytes | memoryview) -> "RankEntry":
         """A reader need not know the types of the values that it does not ask for."""
 
         def build(tree: Any) -> RankEntry:
-            _, trees, (kind, *values), positions = tree
-            return cls(from_tree(trees), list(map(_readable, values)) if kind == "list" else (), positions)
+            _, trees, (kind, *values), positions, *boxes = tree
+            return cls(from_tree(trees), list(map(_readable, values)) if kind == "list" else (), positions, *boxes[:1])
 
         entry: RankEntry = unpack_value(data, build)
         return entry

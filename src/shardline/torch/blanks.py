@@ -42,6 +42,12 @@ class TensorNote(NamedTuple):
     def home(self) -> object:
         return self.device, self.mesh, self.placements
 
+    @property
+    def split(self) -> list[object]:
+        """What decides each rank's box. A dimension of one rank does not, and nor does a mesh that only replicates."""
+        axes = [axis for axis in zip(self.mesh[0] if self.mesh else (), self.placements, strict=True) if axis[0] > 1]
+        return [(size, each and each[0]) for size, each in axes] if any(each for _, each in axes) else []
+
 
 def note_of(tensor: torch.Tensor) -> Note:
     if is_low_bit(tensor):
@@ -98,6 +104,16 @@ class Blanks:
         if note.mesh and (mesh := self._mesh_for(saved.name, note)):
             return _as_noted(_on_mesh(saved, note, mesh), note)
         return _as_noted(zeros(saved.shape, dtype, note.order, device_named(note.device)), note)
+
+    def are_split_as_saved(self, tensors: Mapping[str, torch.Tensor]) -> bool:
+        """Only those count that are plain or DTensors, both now and in the checkpoint."""
+        kinds_seen = {
+            (self._notes.get(name), getattr(tensor, "_spec", None)): (name, tensor)
+            for name, tensor in tensors.items()
+            if type(tensor) in (*PLAIN_TYPES, kinds.DTensor) and not says_where_it_lies(tensor)
+        }
+        pairs = ((self.note(name), tensor) for name, tensor in kinds_seen.values())
+        return all(note.split == _note_of(tensor).split for note, tensor in pairs if note)
 
     def _twin_of(self, saved: Tensor, note: TensorNote) -> torch.Tensor | None:
         """Tensors that were saved alike may lie differently now, as when only some layers have become parallel.

@@ -13,7 +13,7 @@ import numpy as np
 from torch import Tensor
 
 from shardline import State
-from shardline.adapter import Box, FlatState, LocatedState, Recorder, Scalars, Sources, pack_plain
+from shardline.adapter import Box, FlatState, LocatedState, Recorder, Scalars, Sources, marks_of, pack_plain
 from shardline.torch import kinds, tensors
 from shardline.torch.devices import Downloads
 from shardline.torch.insides import beyond_placements
@@ -66,6 +66,7 @@ class Locator:
     def __init__(self, sharder: Sharder) -> None:
         self._sharder, self._recorder, self._orders = sharder, Recorder(), Orders()
         self._known, self._scalars, self._other_boxes = _Known([], [], []), Scalars(), list[Box]()
+        self._marked = list[Box](), b""
 
     def walk(self, state: State, downloads: Downloads | None = None) -> TreeToSave:
         return TreeToSave(state, Scalars(self._scalars), Recorder(self._recorder), downloads)
@@ -95,10 +96,17 @@ class Locator:
 
     def stored_tree(self, tree: TreeToSave, located: LocatedState, has_other_ranks: bool) -> dict[str, Any]:
         """Call this after `locate`. Return the entries that hold the state's tree."""
-        entries = tree.stored_tree(located.scalars, self._known.signatures, has_other_ranks, self._orders)
+        marks = self._marks_of(located.sources.boxes) if has_other_ranks else None
+        entries = tree.stored_tree(located.scalars, self._known.signatures, marks, self._orders)
         tree.recorder.release()
         self._recorder = tree.recorder
         return entries
+
+    def _marks_of(self, boxes: list[Box]) -> bytes:
+        """Boxes are kept from save to save, so the usual comparison is one of addresses."""
+        if (marked := self._marked)[0] != boxes:
+            self._marked = marked = boxes.copy(), marks_of(boxes)
+        return marked[1]
 
     def _read(self, columns: TensorColumns, known: _Known) -> tuple[_Known, list[int]]:
         """Fill the columns for the ordinary tensors. Return what is known of them now, and their addresses.

@@ -141,7 +141,7 @@ class Pinned:
         if self.world_size == self.reader.world_size and self._all.has_under(f"{TREES}-") and (own := self._entry):
             trees, positions = self._trees(own.trees), np.frombuffer(own.positions, "<i4").tolist()
             values = {name: own.values[positions[number]] for tree in trees for name, number in tree.own.items()}
-            saved = Saved(contents, trees, values, is_own=True)
+            saved = Saved(contents, trees, values, is_own=True, own_boxes=own.boxes)
             others = filter(saved.is_of_other_ranks, held_names)
             if not any(name in contents or contents.has_under(f"{name}.") for name in others):
                 return saved
@@ -199,7 +199,7 @@ class Pinned:
 
     def _own_values(self, flat: FlatState, names: list[str], options: RestoreOptions) -> dict[str, Any]:
         saved = self.saved(contents := self.contents(**options), (box.name for box in flat.boxes))
-        differing = DifferingValues(saved, flat.names, self.reader, self.own_copies)
+        differing = DifferingValues(saved, flat.names, lambda: flat.boxes, self.reader, self.own_copies)
         differing.values = [each.name for each in filter(None, map(contents.get, names)) if not each.is_array]
         differing.settle()
         return {name: copy.deepcopy(saved.own_values[name]) for name in saved.own_values.keys() & differing.values}

@@ -164,7 +164,9 @@ class FlatToSave(FlatState):
         super()._descend("", self._scalars.take_empty_lists(self._scalars.take_from(prefix, parent)))
 
 
-def tree_entries(trees: Mapping[str, bytes], values: Sequence[Any] = (), positions: bytes = b"") -> dict[str, Any]:
+def tree_entries(
+    trees: Mapping[str, bytes], values: Sequence[Any] = (), positions: bytes = b"", boxes: bytes | None = None
+) -> dict[str, Any]:
     """Return what a rank saves for the parts of its tree. The other arguments are those of `RankEntry`."""
-    own = PerRank(tuple(RankEntry(tuple(trees), values, positions)))
+    own = PerRank(RankEntry(tuple(trees), values, positions, boxes).to_save())
     return {name: AnyCopy(data) for name, data in trees.items()} | {TREES: own}

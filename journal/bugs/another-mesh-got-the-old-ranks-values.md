@@ -1,0 +1,15 @@
+# Another mesh of the same size got the old ranks' values
+
+An independent tester found this by resuming four FSDP2 ranks as two replicas of two tensor-parallel ranks.
+
+**How it showed.** Each rank got the place in the data that the rank with its number had saved, so the two halves of one layer read different batches. Nothing warned.
+
+**Cause.** A rank counted as being in its place if it asked for the names that it had saved. Under FSDP2 and tensor parallelism, every rank has every name.
+
+**Fix.** It must also ask for the same boxes. Each rank saves a mark of 8 bytes for each different box that it holds, without the names. So a model has only a few, and a `rename` or a restore of one layer can be judged too. A resized tensor does not count. DTensors must also be split as the tree's notes say, which covers the checkpoints of earlier releases.
+
+One digest for each entry of the state was considered. It cannot judge a part of an entry, and any `rename`, `resize` or new layer would change it.
+
+**Test.** `tests/integration/torch/test_other_meshes.py`.
+
+**Cost.** The marks are made again only if the boxes change. With 14,400 tensors, the adapter's part of a repeated save took 31 to 34 ms of CPU, against 32 to 35 before, in three alternating runs. A change from DDP to FSDP on the same world size now refuses values that differed, though the ranks may have kept their roles. `may_differ` or `PerRank` gives each its own. In an earlier release's checkpoint, boxes that the program gave as Shards cannot be judged.
