@@ -13,6 +13,7 @@ from shardline import InvalidInputError, Pinned, RestoreOptions, State
 from shardline.adapter import Contents, items_of
 from shardline.deepspeed.engine import EngineState
 from shardline.deepspeed.older import is_older
+from shardline.deepspeed.origins import with_masters_and_moments
 from shardline.torch.masters import refresh_masters, refresh_partitions
 from shardline.torch.tensors import identity_of
 
@@ -46,6 +47,8 @@ class Checkpointer(shardline.torch.Checkpointer):
 
     def fill(self, pinned: Pinned, state: State, **options: Unpack[RestoreOptions]) -> None:
         engines = _engines_in(state, contents := pinned.contents(**options))
+        options = with_masters_and_moments(options, contents, [f"{key}" for key in engines])
+        contents = pinned.contents(**options)
         filled = {**state, **{key: engine.to_fill(contents, pinned.reader) for key, engine in engines.items()}}
         split = [each for module in _modules_in(state) for each in module.parameters() if _has_plain_partition(each)]
         with _whole_weights(() if engines or options.get("resize") else split):

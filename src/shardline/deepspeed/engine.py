@@ -16,6 +16,7 @@ from shardline.adapter import Contents, Reader
 from shardline.deepspeed.layers import Layers
 from shardline.deepspeed.older import OlderLayers, OlderOptimizer
 from shardline.deepspeed.optimizer import InnerOptimizer, Moments
+from shardline.deepspeed.origins import Origins
 from shardline.deepspeed.partitions import partitions_of
 
 _COUNTS = "global_steps", "global_samples", "skipped_steps"
@@ -64,6 +65,12 @@ class EngineState:
         if self._inner:
             self._filled = self._inner.room_for_moments(contents)
             entries |= self._training_entries(self._inner, self._filled)
+            origins = Origins(self._name, contents)
+            for key in list(masters := entries.get("master", {})):  # In float32, a master may be the weight itself.
+                if f"{self._name}.master.{key}" in contents and not origins.has_its_master(key):
+                    del masters[key]
+            if not masters:
+                entries.pop("master", None)
             if (name := f"{self._name}.optimizer") in contents:
                 will_any_do = reader.takes_any_copy(name)
                 entries["optimizer"] = self._inner.rest_to_fill(reader.rank, reader.world_size, will_any_do)
@@ -71,11 +78,17 @@ class EngineState:
 
     def load(self, entries: dict[str, Any], contents: Contents) -> None:
         """Take what a restore has put into the result of `to_fill`. Under stage 3 all ranks must call this."""
-        engine = self._engine
-        self.layers.load(entries["own_buffers"].value if "own_buffers" in entries else {}, contents)
+        engine, origins = self._engine, Origins(self._name, contents)
+        own = entries["own_buffers"].value if "own_buffers" in entries else {}
+        keys = {key: origins.saved_key(key, "own_buffers") for key in self.layers.keys_of_others()} if own else {}
+        self.layers.load({key: own[saved] for key, saved in keys.items() if saved in own}, contents)
         if self._inner:
-            self._make_missing_masters(contents)
-            self._inner.load(entries["groups"], self._filled, entries.get("optimizer", PerRank(None)).value)
+            self._make_missing_masters(origins)
+            self._inner.load(
+                self._groups_now(entries["groups"], origins),
+                self._filled,
+                entries.get("optimizer", PerRank(None)).value,
+            )
             (counts,) = entries["counts"]
             for key in _COUNTS:
                 setattr(engine, key, counts[key])
@@ -102,13 +115,23 @@ class EngineState:
         entries["scaler"] = getattr(self._zero, "torch_autocast_gradscaler", None)
         return {key: value for key, value in entries.items() if value}  # An empty dict would ask for all.
 
-    def _make_missing_masters(self, contents: Contents) -> None:
-        """A weight that was frozen has none in the checkpoint, and each step overwrites a weight with its master."""
+    def _make_missing_masters(self, origins: Origins) -> None:
+        """Each step overwrites a weight with its master. A frozen weight was saved with none, and so was an average."""
         for partition in self._partitions:
             for piece in partition.pieces:
-                name = self._names[piece.parameter]
-                if f"{self._name}.module.{name}" in contents and f"{self._name}.master.{name}" not in contents:
+                if not origins.has_its_master(self._names[piece.parameter]):
                     piece.copy_weight_to(partition.master)
+
+    def _groups_now(self, groups: tuple[dict[str, Any], ...], origins: Origins) -> tuple[dict[str, Any], ...]:
+        """Return the saved groups with the present names of their weights."""
+        sources = {key: origins.saved_key(key, "groups") for key in self._names.values() if origins.is_saved(key)}
+        members = [set(group["names"]) for group in groups]
+        trained = set[str]().union(*members)
+        sources = {key: saved if saved in trained else key for key, saved in sources.items()}
+        return tuple(
+            group | {"names": [key for key, saved in sources.items() if saved in names]}
+            for group, names in zip(groups, members, strict=True)
+        )
 
     def _dynamic_scaler(self) -> Any:
         scaler = getattr(self._zero, "loss_scaler", None)

@@ -44,6 +44,10 @@ class Layers:
         """Under stage 3, DeepSpeed's files give each rank its own back."""
         return {saved_name(key): each for key, each in self._others.items()} if self._is_split else {}
 
+    def keys_of_others(self) -> list[str]:
+        """Those of all that a restore has read besides the weights."""
+        return [saved_name(key) for key in self._restored if key not in self._weights]
+
     def unsynchronized(self) -> Iterator[str]:
         """DeepSpeed keeps only the weights equal on all ranks."""
         for key, each in self._others.items():
