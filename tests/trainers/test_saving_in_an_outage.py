@@ -118,6 +118,34 @@ def test_lightning_makes_up_for_its_last_save_as_fit_ends(job):
     assert job(trained_by_path) == {"step=1": 1, "step=2": 2, "step=4": 4, "shardline": 4}
 
 
+def with_lightning_that_stops_within_an_epoch(options):
+    outage, saver = Outage(4), ModelCheckpoint("out", every_n_train_steps=1, filename="{step}")
+
+    def begin(trainer, *_):
+        outage.on_step_begin()
+        saver._every_n_train_steps = 1 if outage.steps < 4 else 100
+        trainer.should_stop = outage.steps == 4
+
+    trainer = make_trainer(saver, LambdaCallback(on_train_batch_start=begin), **options)
+    trainer.fit(Net(), longer_data())
+    return outage.steps_meanwhile, trainer.current_epoch
+
+
+def longer_data():
+    return torch.utils.data.DataLoader(rows := range(6), sampler=torch.utils.data.DistributedSampler(rows, 1, 0, False))
+
+
+def rest_of_the_training(options):
+    make_trainer(**options).fit(model := Net(), longer_data(), ckpt_path="shardline")
+    return model.batches
+
+
+@pytest.mark.parametrize("options", [{"max_epochs": 2}, {"max_steps": 12}])
+def test_the_save_that_makes_up_for_one_within_an_epoch_goes_on_there(job, options):
+    assert job(with_lightning_that_stops_within_an_epoch, options) == (4, 1)
+    assert job(rest_of_the_training, options) == [(step // 6, [step % 6]) for step in range(4, 12)]
+
+
 class Model(torch.nn.Linear):
     def forward(self, rows):
         return {"loss": super().forward(rows).sum()}

@@ -4,8 +4,10 @@ A `ModelCheckpoint` notes a path before it saves there, and removes the previous
 before the callback begins it, and Lightning names only checkpoints that it has. A save for a score is never left out.
 """
 
+import contextlib
 import functools
 import logging
+from collections.abc import Iterator
 from typing import Any
 
 from lightning.pytorch.callbacks import ModelCheckpoint
@@ -40,12 +42,35 @@ def train_on_in_outages(strategy: type[Any]) -> None:
             for saver, name in ((each, name) for each in trainer.checkpoint_callbacks for name in (_NEWEST, _LAST)):
                 if (id(saver), name) in owed:
                     run.ckpt.wait()  # It is then not left out again.
-                    getattr(saver, name)(trainer, saver._monitor_candidates(trainer))
+                    with _within_its_epoch(loop):
+                        getattr(saver, name)(trainer, saver._monitor_candidates(trainer))
         end(loop)
 
     guard(_NEWEST)
     guard(_LAST)
     _FitLoop.on_run_end = make_up_and_end
+
+
+@contextlib.contextmanager
+def _within_its_epoch(loop: Any) -> Iterator[None]:
+    """A `fit` that stops within an epoch counts it as done, and a job that resumed from that would skip its rest.
+
+    The epoch's closing hooks have run, so it gets the counts with which Lightning calls its opening hooks again.
+    """
+    batches, epochs = loop.epoch_loop, loop.epoch_progress
+    is_cut = batches.batch_progress.current.ready and not batches._num_ready_batches_reached()
+
+    def count(change: int) -> None:
+        for counts in (epochs.total, epochs.current) if is_cut else ():
+            counts.started += change
+            counts.processed += change
+            counts.completed += change
+
+    count(-1)
+    try:
+        yield
+    finally:
+        count(1)
 
 
 def _leaves_out(run: Run, trainer: Any, saver: Any, name: str) -> bool:
