@@ -48,6 +48,7 @@ _HAS_OBJECT, _ALIGNED_STRUCT = 0x01, 0x80
 _STEPS: dict[int, Any] = pickle._Unpickler.dispatch
 """What the slow unpickler does for each opcode."""
 _GENERATORS = NUMPY_GENERATORS | {("random", "Random"): random.Random, ("torch._C", "Generator"): torch.Generator}
+_GETATTR = ("builtins", "getattr"), ("__builtin__", "getattr")
 _METHODS = "__setstate__", "add", "append", "extend"
 _ALLOWED_PACKAGES = {module.partition(".")[0] for module in _ALLOWED} | {"ml_dtypes", "random", "shardline"}
 _ITEM_BYTES_MAX = 16
@@ -77,6 +78,19 @@ def _scalar(dtype: np.dtype[Any], *data: Any) -> Any:
         raise pickle.UnpicklingError("it has a scalar of NumPy's with objects in it")
     make: Any = np.int8().__reduce__()[0]
     return make(dtype, *data)
+
+
+def _member_of(kind: object, name: object) -> Any:
+    """Stands for `getattr`, by which Python 3.11.2 pickles a member of an enum. It finds no other attribute."""
+    if isinstance(kind, type) and issubclass(kind, Enum) and type(name) is str and name in kind.__members__:
+        return kind[name]
+    return kind() if isinstance(kind, type) and issubclass(kind, _Unknown) else _Unknown()
+
+
+def _required_member_of(kind: object, name: object) -> Any:
+    if isinstance(member := _member_of(kind, name), _Unknown):
+        raise pickle.UnpicklingError("it asks for builtins.getattr, and not for a member of an enum")
+    return member
 
 
 def _dtype_with(blank: np.dtype[Any], state: tuple[Any, ...]) -> np.dtype[Any]:
@@ -299,6 +313,8 @@ class Unpickler(pickle._Unpickler):
         return self.find_other(module, name)
 
     def find_other(self, module: str, name: str) -> Any:
+        if (module, name) in _GETATTR:
+            return _member_of
         return type(f"{module}.{name}", (_Unknown,), {})
 
 
@@ -328,6 +344,8 @@ class StateUnpickler(Unpickler):
             return super().find_other(module, name)  # only ever an argument of `_blank_array`
         if (module, name) == ("torch.storage", "_load_from_bytes"):  # PyTorch's own would unpickle anything.
             return self._load_storage
+        if (module, name) in _GETATTR and getattr not in torch.serialization.get_safe_globals():
+            return _required_member_of
         if generator := _GENERATORS.get((module, name)):
             return generator
         for each in torch.serialization.get_safe_globals():
