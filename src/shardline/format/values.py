@@ -31,6 +31,15 @@ check_time: ContextVar[Callable[[], None]] = ContextVar("check_time", default=la
 """It is called for each item of a value, and may raise. So a save can keep to its `stall_limit` within a long list."""
 
 
+VALUE_BYTES_MAX = (2 << 30) - 1
+"""A packed value is one item of an array, and NumPy has no larger ones."""
+
+
+class TooLargeError(ValueError):
+    def __init__(self) -> None:
+        super().__init__("a plain value must have less than 2 GiB")
+
+
 class _Registered(NamedTuple):
     cls: type
     name: str
@@ -76,14 +85,19 @@ register_type(Namespace, "argparse.Namespace", vars, lambda attributes: Namespac
 
 
 def pack_value(value: object) -> bytes:
-    """Raise TypeError for what is not plain.
+    """Raise TypeError for what is not plain, and `TooLargeError`.
 
     The result is padded to one of a few sizes, so that a counter gaining a digit does not change the layout.
     """
-    body = msgspec.msgpack.encode(_to_tree(value))
-    size = _LENGTH.size + len(body)
+    tree = _to_tree(value)
+    try:
+        body = msgspec.msgpack.encode(tree)
+    except msgspec.EncodeError as error:  # Its lengths have 32 bits.
+        raise TooLargeError from error
+    if (size := _LENGTH.size + len(body)) > VALUE_BYTES_MAX:
+        raise TooLargeError
     unit = max(256, 1 << size.bit_length() >> 4)
-    return _LENGTH.pack(len(body)) + body + bytes(-size % unit)
+    return _LENGTH.pack(len(body)) + body + bytes(min(-size % unit, VALUE_BYTES_MAX - size))
 
 
 def frozen(value: object) -> Unreadable:
