@@ -15,6 +15,7 @@ from torch import nn
 from shardline import Outcome
 from shardline.limits import KIB
 from shardline.torch import Checkpointer
+from shardline.worker.save.locking import wait_for_unlocking
 
 ITEMS = 64 * KIB
 Open = Callable[..., Checkpointer]
@@ -28,6 +29,7 @@ def cuda() -> Iterator[Cuda]:
         for thread in set(threading.enumerate()) - threads:
             thread.join(1)  # A copy thread holds its arena until it ends.
         gc.collect()  # Arenas must be unlocked while the stand-in is still there.
+        wait_for_unlocking()
 
 
 @pytest.fixture

@@ -89,11 +89,34 @@ def uploaded(array: NDArray[Any], device: torch.device) -> torch.Tensor:
     return torch.empty(host.shape, dtype=host.dtype, device=device).copy_(_page_locked(host, device), True)
 
 
+class TransfersToHost:
+    """The program's `non_blocking` copies to page-locked memory, which may still be queued when it calls a save."""
+
+    def __init__(self, stall_limit: float) -> None:
+        self._stall_limit, self._has_waited = stall_limit, False
+
+    def wait(self) -> None:
+        """After `stall_limit` the save fails by itself."""
+        if not self._has_waited:
+            self._has_waited = True
+            device = torch.device("cuda", torch.cuda.current_device())
+            QueuedWork([device]).wait(time.monotonic() + self._stall_limit)
+
+    def wait_before_reading(self, tensor: torch.Tensor) -> None:
+        may_be_due = not self._has_waited and tensor.is_cpu and torch.cuda.is_initialized()
+        if may_be_due and is_page_locked(tensor.untyped_storage()):
+            self.wait()
+
+
+def is_page_locked(storage: torch.UntypedStorage) -> bool:
+    return torch.empty(0, dtype=torch.uint8, device=storage.device).set_(storage).is_pinned()
+
+
 class Downloads:
     """Copies to the host that are queued behind the trainer's kernels."""
 
-    def __init__(self) -> None:
-        self._devices = set[torch.device]()
+    def __init__(self, of_program: TransfersToHost) -> None:
+        self._devices, self.of_program = set[torch.device](), of_program
 
     def queue(self, source: torch.Tensor) -> memoryview:
         """Take a tensor of bytes, and return where they will be."""

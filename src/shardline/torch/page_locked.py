@@ -1,11 +1,11 @@
 """Host tensors to which a device can write behind the program's back, as with an offloaded optimizer."""
 
-import time
+import weakref
 from collections.abc import Iterable
 
 import torch
 
-from shardline.torch.devices import QueuedWork
+from shardline.torch.devices import TransfersToHost, is_page_locked
 from shardline.torch.tree import TreeToSave
 
 
@@ -13,21 +13,17 @@ class PageLocked:
     """One Checkpointer's. It looks at a state's storages again only when they are others."""
 
     def __init__(self) -> None:
-        self._found: tuple[list[int], bool] = [], False
+        self._found: tuple[list[weakref.ref[torch.UntypedStorage]], bool] = [], False
 
-    def wait_for_transfers(self, tree: TreeToSave, stall_limit: float) -> None:
-        """A `non_blocking` copy to such a tensor may still be queued. After `stall_limit` the save fails by itself."""
+    def wait_for_transfers(self, tree: TreeToSave, transfers: TransfersToHost) -> None:
         if not torch.cuda.is_initialized():
             return
         storages = [*tree.columns.storages, *(storage for _, storage in tree.shard_storages)]
-        if (identities := list(map(id, storages))) != self._found[0]:
-            self._found = identities, any(map(is_page_locked, _on_host(storages)))
-        if self._found[1]:
-            QueuedWork([torch.device("cuda", torch.cuda.current_device())]).wait(time.monotonic() + stall_limit)
-
-
-def is_page_locked(storage: torch.UntypedStorage) -> bool:
-    return torch.empty(0, dtype=torch.uint8, device=storage.device).set_(storage).is_pinned()
+        # A new storage may have the `id` of a freed one, but never its weak reference.
+        if (identities := list(map(weakref.ref, storages))) != (found := self._found)[0]:
+            self._found = found = identities, any(map(is_page_locked, _on_host(storages)))
+        if found[1]:
+            transfers.wait()
 
 
 def _on_host(storages: Iterable[torch.UntypedStorage]) -> Iterable[torch.UntypedStorage]:

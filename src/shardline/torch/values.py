@@ -50,6 +50,8 @@ def to_plain(name: str, value: Any, *, is_for_any_reader: bool = False, download
         case torch.Tensor() if type(value) is torch.Tensor:
             require_dense(name, value)
             home = () if value.is_cpu and value.is_contiguous() else (order_of(value), value.device.type)
+            if downloads:
+                downloads.of_program.wait_before_reading(value)
             is_later = downloads and value.numel() and not is_on_host(value)
             data = Unreadable(downloads.queue(bytes_of(value))) if downloads and is_later else _bytes_in(value)
             return TAG, "tensor", name_of(value.dtype), tuple(value.shape), data, *home

@@ -14,10 +14,10 @@ from overlapping import save_around
 from standin_device import GPU, Cuda, OnGpu
 from standin_saves import ITEMS, Open, assert_saves_exactly, weights
 
-from shardline import Outcome, Shard
+from shardline import Keyed, Outcome, PerRank, Shard
 from shardline.limits import KIB
 from shardline.rpc.host_channel import SharedMemory
-from shardline.torch import tensors
+from shardline.torch import page_locked, tensors
 from shardline.torch.tensors import OnDevice
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.restore.loans import Borrower
@@ -221,6 +221,51 @@ def test_a_page_locked_tensor_is_saved_as_its_queued_transfer_leaves_it(cuda, op
         assert ckpt.save(3, {"moment": offloaded}, overlap=overlap).wait(PATIENCE) == Outcome("committed")
         ckpt.restore(restored := {"moment": torch.zeros(ITEMS)})
     assert restored["moment"].all()
+
+
+@pytest.mark.parametrize("wrap", [PerRank, lambda each: Keyed(0, each), lambda each: (each,)])
+def test_so_is_one_within_a_plain_value(cuda, opened, monkeypatch, wrap):
+    offloaded, queue = torch.zeros(8), cuda.trainer_stream.is_idle
+    monkeypatch.setattr(torch.Tensor, "is_pinned", lambda tensor: tensor.data_ptr() == offloaded.data_ptr())
+    with opened() as ckpt:
+        queue.clear()
+        ckpt.commit(1, {"plain": wrap(torch.zeros(8))})
+        threading.Timer(0.3, lambda: (offloaded.fill_(1), queue.set())).start()
+        ckpt.commit(2, {"moment": wrap(offloaded)})
+        ckpt.restore(restored := {"moment": wrap(torch.zeros(8))})
+    held = restored["moment"]
+    assert (held[0] if isinstance(held, tuple) else held.value).all()
+
+
+def test_so_is_one_whose_storage_has_the_address_of_a_freed_one(cuda, opened, monkeypatch):
+    offloaded, queue = torch.zeros(ITEMS), cuda.trainer_stream.is_idle
+    monkeypatch.setattr(torch.Tensor, "is_pinned", lambda tensor: tensor.data_ptr() == offloaded.data_ptr())
+    monkeypatch.setattr(page_locked, "id", lambda _: 1, raising=False)  # Python gives an address again only by chance.
+    with opened() as ckpt:
+        ckpt.commit(1, {"moment": torch.zeros(ITEMS)})
+        queue.clear()
+        threading.Timer(0.3, lambda: (offloaded.fill_(1), queue.set())).start()
+        ckpt.commit(2, {"moment": offloaded})
+        ckpt.restore(restored := {"moment": torch.zeros(ITEMS)})
+    assert restored["moment"].all()
+
+
+def test_no_call_waits_for_an_arena_to_be_unlocked(cuda, opened, monkeypatch):
+    """CUDA may do that only once all queued kernels have ended."""
+
+    def unregister(pointer):
+        were_in_time.append(may_unlock.wait(PATIENCE / 4))
+        return Cuda.cudaHostUnregister(cuda, pointer)
+
+    may_unlock, were_in_time = threading.Event(), []
+    monkeypatch.setattr(cuda, "cudaHostUnregister", unregister)
+    with opened() as ckpt:
+        for step, count in enumerate([2, 8]):  # The arena grows.
+            assert_saves_exactly(ckpt, step, weights(count))
+    assert len(cuda.locked) == 2
+    may_unlock.set()
+    eventually(lambda: not cuda.locked)
+    assert were_in_time == [True, True] and not cuda.was_unmapped_while_locked
 
 
 @pytest.mark.parametrize("lent", ["intact", "damaged", "with no memory to spare"])

@@ -19,6 +19,7 @@ from shardline.runtime.memory import RESERVE_BYTES, available_bytes
 from shardline.worker.copy_thread import CopyThread, Latch
 from shardline.worker.devices import PageLocker
 from shardline.worker.save.dip import Dip
+from shardline.worker.save.locking import lock_pages_once
 from shardline.worker.save.on_disk import DiskArena
 
 _SPARE_BYTES = 64 * mmap.PAGESIZE
@@ -28,16 +29,6 @@ _PAGE_TABLES = 16 / 512
 """The agent maps the arenas of up to 16 ranks, and pays for that only as it reads them."""
 _SHARES = 128
 """A rank takes at most 1/128 of the free memory before it checks again, since other ranks count on it too."""
-
-_page_locked: weakref.WeakSet[Arena] = weakref.WeakSet()
-
-
-def lock_pages_once(arena: Arena, locker: PageLocker) -> None:
-    """The finalizer keeps the arena mapped until it is unlocked, since a lock would outlive the mapping."""
-    if arena not in _page_locked and not arena.is_on_disk:
-        _page_locked.add(arena)
-        if unlock := locker(arena.view):
-            weakref.finalize(arena, unlock).atexit = False
 
 
 class NotAllowedError(StagingError):

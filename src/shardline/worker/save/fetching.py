@@ -19,8 +19,8 @@ from shardline.plan.layout import arena_offsets
 from shardline.rpc.host_channel import Arena
 from shardline.worker.devices import Clone, DeviceArray, Read, Transfer
 from shardline.worker.logs import log
-from shardline.worker.save.arenas import lock_pages_once
 from shardline.worker.save.device_plan import DevicePlan, Piece, Placement, Rows, Stretch
+from shardline.worker.save.locking import lock_pages_once
 from shardline.worker.save.on_disk import DiskArena
 
 _PASSING_BYTES = 8 * MIB
