@@ -199,7 +199,7 @@ def test_a_node_that_does_not_answer_a_save_is_named(cluster: Cluster, tmp_path:
         job.commit(1)
     timeline, stragglers = drawn(cluster, tmp_path, "run")
     assert (stragglers[0].name, timeline.nodes[2].bytes) == ("node-2", 0)
-    assert timeline.nodes[2].outrun == timeline.nodes[2].requests == 2
+    assert timeline.nodes[2].outrun == timeline.nodes[2].requests == 2 * 2  # each host tries it again at the end
 
 
 def test_a_node_that_does_not_answer_a_restore_is_named(cluster: Cluster, tmp_path: Path) -> None:

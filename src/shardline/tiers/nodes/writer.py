@@ -86,21 +86,23 @@ class SegmentWriter:
         self._began = clock.now()
         self._hiccup_until: dict[str, float] = {}
         self._top_ups: list[Callable[[], Coroutine[None, None, None]]] = []
-        """One for each segment that was left short of fragments after a node had broken its connection."""
+        """One for each segment that was left short of fragments."""
 
     def avoid(self, nodes: Iterable[str]) -> None:
-        """Leave these nodes out for a while, unless that would narrow the stripe."""
+        """Leave these nodes out for a while, unless that would change the code."""
         self._slow.add(nodes)
 
     async def write_all(self, segments: Iterable[Ints], first_number: int, at_once: int) -> list[Written]:
         """Write a host's segments, whose bytes must stay in place until this returns.
 
-        While a node restarts, there may be no other to take its fragments. They are sent at the end if it is back by
-        then, since the save would otherwise fail if one more node had died in the meantime.
+        While a node restarts or falls behind, there may be no other to take its fragments. They are sent at the end if
+        it keeps up by then, since the save would otherwise survive one loss fewer until repair had rebuilt them.
         """
         writes = (self._write_in_parts(spans, number) for number, spans in enumerate(segments, first_number))
         written = list(chain.from_iterable(await run_all(writes, at_once)))
-        await run_all((top_up() for top_up in self._top_ups), at_once)
+        self._slow = Backoff(_SHUN_SECONDS)
+        # The first of them has waited for the node in vain, so its time is a poor measure for a second try.
+        await run_all((top_up() for top_up in reversed(self._top_ups)), at_once)
         return written
 
     async def _write_in_parts(self, spans: Ints, number: int) -> list[Written]:
@@ -150,14 +152,18 @@ class SegmentWriter:
         for node in [node for node, when in self._retry_at.items() if when <= now and nodes.offers(node)]:
             self._failed.pop(node, None)
             self._retry_at[node] = math.inf
-        trusted, well, usable = (
+        well, usable = (
             {node: domain for node, domain in nodes.domains_by_node(use).items() if node not in self._failed}
-            for use in (Use.YES, Use.LAST, Use.LAST_RESORT)
+            for use in (Use.LAST, Use.LAST_RESORT)
         )
-        prompt = {node: domain for node, domain in trusted.items() if node not in self._slow}
-        # Slow and sick nodes are left out only while that does not narrow the stripe.
-        widest = self._stripe_for(usable)
-        return next(domains for domains in (prompt, trusted, well, usable) if self._stripe_for(domains) == widest)
+        prompt = {node: domain for node, domain in well.items() if node not in self._slow}
+        # A node that is slow or sick now is left out unless that changes the code, though it may cost a fragment.
+        stripe = self._stripe_for(usable)
+        chosen = next(domains for domains in (prompt, well, usable) if self._stripe_for(domains) == stripe)
+        # A suspect may have been mended, so it is left out only if every fragment still has a domain.
+        trusted = {node: domain for node, domain in chosen.items() if nodes.rows[node].use != Use.LAST}
+        has_room = len(first_with_room(trusted, trusted, stripe.per_domain)) >= stripe.k + stripe.m
+        return trusted if has_room and self._stripe_for(trusted) == stripe else chosen
 
     def _stripe_for(self, domains: dict[str, str]) -> Stripe:
         return choose_stripe(self._nodes().total, Counter(domains.values()).values())
@@ -188,7 +194,7 @@ class SegmentWriter:
         top_up = partial(self._top_up, segment, stripe, spans, checksums, number, streams, section_seconds)
         if len(streams) < before:
             await top_up()
-        if len(streams) < segment.width and self._retry_at:
+        if len(streams) < segment.width:
             self._top_ups.append(top_up)
         return Written(segment, slice_spans(spans, 0, segment.size), np.concatenate(checksums))
 
