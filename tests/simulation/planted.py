@@ -38,7 +38,7 @@ BUGS = {
     ),
     "kept-steps-retired": Bug("retention", "coordinator/records/retention.py", {"set(run.kept_steps)": "set[int]()"}),
     "sound-step-retired": planted.BUGS["sound-step-retired"],
-    "sound-is-the-oldest": Bug("sound", "format/soundness.py", {"newest = max(": "newest = min("}),
+    "sound-is-the-oldest": Bug("sound", "format/soundness.py", {"reversed([*others,": "list([*others,"}),
     "nodes-told-first": Bug(
         "wrong deletion|false catalog loss",
         "coordinator/records/store.py",

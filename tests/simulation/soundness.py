@@ -3,17 +3,22 @@
 It goes by what the programs have saved, and not by what the records say of NaNs.
 """
 
+import math
 from collections.abc import Iterator
 
+import msgspec
+
+from shardline.format.history import leading_to
 from shardline.format.records import Checkpoint, Run
-from simulation.history import History
+from simulation.history import History, Launch
 
 
 class Soundness:
-    def __init__(self, history: History) -> None:
-        self._history = history
+    def __init__(self, history: History, ages: dict[int, int]) -> None:
+        self._history, self._ages = history, ages
+        self._passed: set[int] = set()
         self._with_nans: set[int] = set()
-        """The checkpoints' identities."""
+        """The identities of the checkpoints that a later commit's job may have gone on without, and of these."""
 
     def follow(self, before: Run, run: Run) -> Iterator[str]:
         """Take note of a change of the run's record, and yield a sentence for each thing that is wrong with it."""
@@ -25,6 +30,9 @@ class Soundness:
                 self._with_nans.add(new.identity)
             if has_nan != bool(new.nans):
                 yield f"{version} has {'a' if has_nan else 'no'} NaN, and its record says {new.nans}"
+            self._note_passed(before, new, by_epoch.get(new.epoch))
+            if new.nans and any(not each.nans for each in before.checkpoints) and all(x.nans for x in run.checkpoints):
+                yield f"the commit of step {new.step} has cost {run.name} its last sound step"
             if before.checkpoints and new.beginning != before.checkpoints[-1].beginning and version:
                 restores = (each for each in self._history.restores if each.launch is version.launch)
                 if not version.launch.overwrite or any(
@@ -51,10 +59,21 @@ class Soundness:
                 if (rewind.launch, rewind.number) == (by_epoch[record.epoch], pin.number):
                     rewind.step = got.saved_step
 
+    def _note_passed(self, before: Run, new: Checkpoint, launch: Launch | None) -> None:
+        """Only a job that has just begun, restored or gone back can have gone on from below the latest step."""
+        tried = [(each.epoch, each.restores, each.generation) for each in (*before.checkpoints[-1:], new)]
+        lowest: float = new.step - 1
+        if launch and (tried[0] != tried[-1] or any(each.saved_step > new.step for each in before.checkpoints[-1:])):
+            own = (each for each in self._history.restores if each.launch.job is launch.job and each.ended < math.inf)
+            lowest = min(lowest, min((x.version.step if x.version else -math.inf for x in own), default=-math.inf))
+        self._passed.update(each.identity for each in before.checkpoints if each.saved_step > lowest)
+
     def _counts(self, checkpoint: Checkpoint, run: Run) -> bool:
         return checkpoint.identity not in self._with_nans and checkpoint.beginning == run.checkpoints[-1].beginning
 
     def _will_do(self, one: Checkpoint, other: Checkpoint, run: Run, before: Run) -> bool:
         """Whether the first is sound, and either newer than the other or one that the run has gone back to from it."""
-        has_left = other.step > run.checkpoints[-1].step or other.serial in before.abandoned
-        return self._counts(one, run) and (one.serial > other.serial or has_left)
+        may_have_left = other.saved_step > run.checkpoints[-1].saved_step or other.serial in before.abandoned
+        with_it = msgspec.structs.replace(run, checkpoints=[other, *run.checkpoints], forks=before.forks | run.forks)
+        has_left = may_have_left or (other.identity in self._passed and other not in leading_to(with_it))
+        return self._counts(one, run) and (self._ages[one.identity] > self._ages[other.identity] or has_left)

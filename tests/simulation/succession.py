@@ -21,14 +21,18 @@ class Succession:
         self._snapshots: dict[tuple[Launch | None, int], tuple[int, int]] = {}
         """The epoch and sequence of each that was pinned. It counts as the commit before it, until it has its own."""
         self._accepted: set[Launch] = set()
+        self.ages: dict[int, int] = {}
+        """Each checkpoint's place in the order of commits, by identity."""
 
     def follow(self, before: Run, run: Run) -> Iterator[str]:
         """Take note of the change, and yield a sentence for a save that should have been refused."""
+        for each in sorted(run.checkpoints, key=lambda each: each.serial):
+            self.ages.setdefault(each.identity, len(self.ages))
         for record in run.launches:
             launch = self._launch(run, record.epoch) if record.pins or record.epoch == run.writer_epoch else None
             for pin in record.pins:
                 found = pin.checkpoint
-                self._pinned[launch, pin.number] = (found.serial, found.step) if found else (0, None)
+                self._pinned[launch, pin.number] = (found.serial, found.saved_step) if found else (0, None)
                 if pin.held:
                     self._snapshots[launch, pin.number] = pin.held.epoch, pin.held.sequence
                 if pin.held and not found:
@@ -90,21 +94,25 @@ def wrongly_abandoned(before: Run, run: Run) -> list[int]:
     added = [each for each in run.checkpoints if each.serial in set(run.abandoned) - set(before.abandoned)]
     if not added or (latest := run.checkpoints[-1]) not in before.checkpoints:  # a commit abandons nothing
         return [each.step for each in added]
-    return [each.step for each in added if each.serial <= latest.serial and each.step <= latest.step]
+    return [each.step for each in added if each.serial <= latest.serial and _is_no_further(each, latest)]
 
 
-def why_retention_is_wrong(gone: Checkpoint, before: Run, run: Run, launch: Launch | None) -> str:
+def _is_no_further(one: Checkpoint, other: Checkpoint) -> bool:
+    return one == other or one.saved_step < other.saved_step
+
+
+def why_retention_is_wrong(gone: Checkpoint, before: Run, run: Run, launch: Launch | None, ages: dict[int, int]) -> str:
     """The launch has made the run's latest commit, and is None for an import."""
     abandoned, keep_last = set(before.abandoned), (launch and launch.keep_last) or before.retention.keep_last
     if gone.step == run.checkpoints[-1].step:
         is_protected = gone.step in before.kept_steps and gone.step not in before.periodic_steps
-        may_replace = launch is None or launch.overwrite
+        may_replace = launch is None or (launch.overwrite and gone.serial not in abandoned)
         return "though an operator had kept it" if is_protected and not may_replace else ""
     if launch is None:
         return "though an import retires nothing"
 
     def worth(checkpoint: Checkpoint) -> tuple[bool, int]:
-        return checkpoint.serial not in abandoned, checkpoint.serial
+        return checkpoint.serial not in abandoned, ages[checkpoint.identity]
 
     if run.checkpoints[-1].is_rescue and not gone.is_rescue:
         return "though a rescued commit retires no ordinary one"

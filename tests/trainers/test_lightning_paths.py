@@ -14,7 +14,7 @@ from lightning.pytorch.tuner import Tuner
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 from open_bugs import beside_a_control, demand
 
-from shardline import InvalidInputError, NotSavedError, Shard
+from shardline import Admin, InvalidInputError, NotSavedError, Shard
 from shardline.lightning import LATEST
 from shardline.torch import Checkpointer
 from trainers import lightning_parts
@@ -282,6 +282,18 @@ def resume_from_last():
 def test_last_passes_over_a_lost_save(job, lost, batches):
     job(lose_the_save_of_epoch, lost)
     assert job(resume_from_last) == (batches, 16)
+
+
+def resume_from_last_after_a_rewind():
+    saver, keeps_all = partial(ModelCheckpoint, "top", save_last="link"), {"options": {"keep_last": 9}}
+    fit(3, saver(), ours=keeps_all)
+    Admin(os.environ["STORE"]).rewind("run", 1)
+    with pytest.warns(UserWarning, match="a rewind has left it"):
+        return len(fit(4, saver(), path="last", ours=keeps_all).lightning_module.batches)
+
+
+def test_last_passes_over_a_save_that_a_rewind_has_left(job):
+    assert job(resume_from_last_after_a_rewind) == 12
 
 
 def fit_goes_on_after_a_test_of_the_best(is_sharded):

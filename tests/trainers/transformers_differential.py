@@ -17,7 +17,7 @@ import torch.distributed as dist
 import transformers
 from accelerate.state import AcceleratorState
 
-from shardline import InvalidInputError
+from shardline import Admin, InvalidInputError
 from shardline.torch import Checkpointer
 from shardline.transformers import Trainer
 
@@ -189,6 +189,21 @@ def check_going_back():
     assert_same(again, job)
 
 
+def check_a_return_to_a_step_that_has_made_way():
+    """Steps 4 and 6 are kept, and a second try from step 2 saves them again. The first try is then resumed."""
+    options, admin = BEST | {"load_best_model_at_end": True}, Admin(STORE)
+    unbroken = Job("way", False, **options).train()
+    run = Job("way", True, ("on_step_begin", 7), **options).train().run
+    if dist.get_rank() == 0:
+        for step in 4, 6:
+            admin.keep(run, step)
+        admin.rewind(run, 2)
+    Job("way", True, ("on_step_begin", 7), **options, weight_decay=0.5, max_grad_norm=0.01).train()
+    if dist.get_rank() == 0:
+        admin.rewind(run, -6)
+    assert Job("way", True, **options).train().result()["weights"] == unbroken.result()["weights"]
+
+
 def check_a_second_try_with_a_smaller_batch():
     def run_out_of_memory(_, state, *__, **___):
         if state.global_step == 5 and job.began_at == 1:
@@ -212,6 +227,7 @@ if SEEDS == "scripted":
     assert len(Job("lowered", True, ("on_step_begin", 6), max_steps=9, save_total_limit=1).train().steps()) == 6
     check_the_best_outlives_a_slip_and_its_folder()
     check_going_back()
+    check_a_return_to_a_step_that_has_made_way()
     check_a_second_try_with_a_smaller_batch()
 else:
     for each in SEEDS.split(","):

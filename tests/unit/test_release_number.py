@@ -11,7 +11,7 @@ ROOT = Path(__file__).parents[2]
 VERSION = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]["version"]
 
 # The protocol, the checkpoint format and the record format of each series. Once it is released, a row never changes.
-SERIES = {"0.2": (17, 3, 8), "0.3": (18, 3, 8)}
+SERIES = {"0.2": (17, 3, 8), "0.3": (18, 3, 9)}
 
 
 def test_the_version_names_the_protocol_and_the_formats():

@@ -114,6 +114,22 @@ def test_a_save_with_a_nan_does_not_replace_the_only_sound_step():
         job.commit(-1)
 
 
+def test_the_only_sound_step_makes_way_for_a_commit_that_cannot_be_refused():
+    job = Job(keep_last=1)
+    job.intent = job.intent._replace(overwrite=True)
+    job.commit(1, -1, -2, -3)
+    assert (newest_sound(job.run).step, newest_sound(job.run).saved_step) == (-1, 1)
+
+
+def test_a_run_that_is_begun_again_with_nans_keeps_the_last_sound_step_of_the_experiment_before():
+    job = Job(keep_last=1)
+    job.commit(1)
+    rules.begin_launch(job.run, "again", 1, False, ())
+    job.launch.token, job.run.launches[1].token, job.launch = "old", "job", job.run.launches[1]
+    job.intent = job.intent._replace(overwrite=True)
+    assert job.commit(-2, -3) == [1, -3]
+
+
 def test_a_rank_warns_once_for_each_divergence_even_if_it_hears_a_commit_again(caplog):
     job, first, heard = Job(), FirstNaN(), list[SaveOutcome]()
     for step in (1, -2, -3, 4, -5, -6):

@@ -1,4 +1,4 @@
-"""Gives a kept checkpoint another number, so that a new save can have its step. Pure.
+"""Gives a checkpoint that must stay another number, so that a new save can have its step. Pure.
 
 journal/a-kept-step-makes-way.md has the reasons.
 """
@@ -19,7 +19,7 @@ def free_number(step: int, taken: Collection[int]) -> int:
 
 
 def renumber(run: Run, old: Checkpoint, step: int) -> None:
-    """It stays kept. A follower does not get it again."""
+    """It stays kept, if it was. A follower does not get it again."""
     new = msgspec.structs.replace(old, step=step, saved_as=old.saved_step, number=0, is_redone=True)
     run.checkpoints = [new if each.serial == old.serial else each for each in run.checkpoints]
     run.kept_steps, run.periodic_steps, run.kept_for_source = (
@@ -38,9 +38,8 @@ def follow(run: Run, listed: Collection[tuple[int, int]]) -> None:
 
 
 def note_on(run: Run, step: int) -> str:
-    """Tell whoever names this step that a kept checkpoint had its number before."""
+    """Tell whoever names this step that another checkpoint had its number before."""
     numbers = " and ".join(str(each.step) for each in run.checkpoints if each.saved_as == step)
     return numbers and (
-        f"Step {step} of run {run.name!r} was saved again after a rewind. What had been kept under that number is "
-        f"step {numbers} now."
+        f"Step {step} of run {run.name!r} was saved again. What had been kept under that number is step {numbers} now."
     )

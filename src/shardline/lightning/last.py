@@ -1,4 +1,4 @@
-"""Finds "last". Lightning goes by files alone, but a pointer may be gone, or name a save that was lost."""
+"""Finds "last". Lightning goes by files alone, but a pointer may be gone, or name a save that is lost or left."""
 
 import warnings
 from typing import Any
@@ -37,6 +37,9 @@ def find_last(trainer: Any, run: Run) -> str | None:
     if is_lost and (kept or (is_fitting(trainer) and not broadcast(run.ckpt.steps()))):
         path, instead = kept, f"{kept} is loaded" if kept else "the run begins anew"
         run.passed_over = kept
-        warnings.warn(f"The store does not have the save that {listed} names, so {instead}.", stacklevel=1)
+        warnings.warn(
+            f"The store does not have the save that {listed} names, or a rewind has left it, so {instead}.",
+            stacklevel=1,
+        )
     connector._ckpt_path = path and (listed or kept)
     return path

@@ -61,6 +61,8 @@ class Trainer(transformers.Trainer):
         self._saved: int | None = None
         self._snapped: int | None = None
         self._generators: dict[str, Any] | None = None
+        self._listed = 0
+        """The resumed step's number in the store, which is negative if it has made way."""
         self._has_best_weights = self._may_leave_out = False
         self._left_out: int | None = None
         """The step of the last save that was due, if an outage of the store has kept it from being made."""
@@ -115,6 +117,7 @@ class Trainer(transformers.Trainer):
 
         def fill(pinned: Pinned) -> None:
             nonlocal state
+            self._listed = pinned.listed_step
             state = dict.fromkeys({"best_steps", "save_limit"} & pinned.values | {"trainer_state"}, "")
             self._ckpt.fill(pinned, state)
 
@@ -123,7 +126,7 @@ class Trainer(transformers.Trainer):
             self._resumed_state = state["trainer_state"]
             best = json.loads(self._resumed_state)["best_global_step"]
             best_steps = state.get("best_steps", (best,) if best else ())
-            self._rotation.resume(self._resumed, best_steps, state.get("save_limit"))
+            self._rotation.resume(self._listed, best_steps, state.get("save_limit"))
 
     def _open(self) -> Checkpointer:
         store, run = self._place
@@ -257,9 +260,13 @@ class Trainer(transformers.Trainer):
     def _restore_inherited_best(self) -> bool:
         """The folder of an earlier job's best step may have been lost with its host, so read that from the store."""
         best = max(self._rotation.best_steps, default=None)
-        if best is None or self._resumed is None or best > self._resumed or best not in self._ckpt.steps():
+        if best is None or self._resumed is None or best > self._resumed:
             return False
-        self._ckpt.restore({key: each for key, each in self._objects().items() if key in ("model", "engine")}, best)
+        if (listed := self._ckpt.history().get(best)) is None:
+            if is_replaced := best in self._ckpt.steps():  # Its folder is then that other job's too.
+                log.warning("The best step, %d, was saved again after a rewind, so the last weights stay.", best)
+            return is_replaced
+        self._ckpt.restore({key: each for key, each in self._objects().items() if key in ("model", "engine")}, listed)
         self._ckpt.restore({"trainer_state": ""})  # Or this process could go on to save over the steps after the best.
         return True
 
@@ -270,7 +277,7 @@ class Trainer(transformers.Trainer):
     def _finish_best_folder(self) -> None:
         """The job that committed the latest step may have died before its folder was whole."""
         if self.args.load_best_model_at_end and self._resumed in self._rotation.best_steps:
-            is_latest = not isinstance(self._asked, int) or self._ckpt.steps()[-1] == self._resumed
+            is_latest = not isinstance(self._asked, int) or self._ckpt.steps()[-1] == self._listed
             is_whole = Path(self._folder(), TRAINER_STATE_NAME).exists()  # The base class writes this file last.
             is_due = [is_latest and not is_whole]
             if dist.is_initialized():
@@ -291,7 +298,7 @@ class Trainer(transformers.Trainer):
         prepared = super()._prepare_for_training(max_steps, train_dataloader, None)
         generators = PerRank(None, merge=lambda _: None)  # On another world size, each rank keeps its own.
         state = self._objects() | {"generators": generators, "batch_size": 0, "trainer_state": ""}
-        self._ckpt.restore(state, self._resumed if self._asked is None else self._asked)
+        self._ckpt.restore(state, self._listed if self._asked is None else self._asked)
         if state["trainer_state"] != self._resumed_state:
             raise UnavailableError(f"Step {self._resumed} was lost or replaced while the job resumed. Start it again.")
         self._generators = generators.value

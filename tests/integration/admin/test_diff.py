@@ -112,6 +112,16 @@ def test_the_report_does_not_vouch_for_the_oldest_kept_step(hosted_folder, tmp_p
     assert "may have diverged already" in said and "2e+18, that of weight" in said and "to before it" not in said
 
 
+def test_the_report_does_not_blame_a_kept_step_that_a_rewind_has_left(hosted_folder, tmp_path):
+    for step, value in (10, 1), (25, np.nan), (20, 1), (30, 1), (40, np.nan):
+        commit(hosted_folder, "run", step, {"weight": np.full(4, value, "f4")})
+        if step == 25:
+            shardline(hosted_folder, "keep", "run", 25)
+            shardline(hosted_folder, "rewind", "run", 10)
+    said = " ".join(shardline(hosted_folder, "report", "run", "--out", tmp_path / "page.html").split())
+    assert "Between steps 30 and 40, NaNs appear" in said
+
+
 def test_the_report_names_the_first_layer_of_a_spike_among_thousands(hosted_folder, tmp_path):
     names, rng = [f"layers.{number}.<w>" for number in range(3000)], np.random.default_rng(2)
     with hosted_folder.launch("run", 1, keep_last=9, may_be_nan=["padded"]) as job:

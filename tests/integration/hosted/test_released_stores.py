@@ -1,6 +1,6 @@
-"""Stores and archives of record formats 6 and 7 open whole, and their runs go on.
+"""Stores and archives of record formats 6 to 8 open whole, and their runs go on.
 
-tests/fixtures/make_stores.py and make_archives.py say what they hold.
+tests/fixtures/make_stores.py, make_archives.py and make_negative_steps.py say what they hold.
 """
 
 import subprocess
@@ -87,3 +87,31 @@ def test_a_store_of_format_7_goes_on_with_its_archive_and_its_marks(tmp_path, re
         steps = second.steps("run")
         assert set(steps) - {9} == {1, 2, 3, 4, 5, 8, 10}  # whether it gets step 9 depends on the timing
         assert go_on(second, "run", steps, [11])[-1] == 11
+
+
+def assert_opens_whole(store, run, steps, history):
+    assert store.steps(run) == steps
+    with store.launch(run, 1, hosts=1, read_only=True) as job:
+        assert list(job.ranks[0].history().values()) == history
+        for step in steps:
+            found, restored = job.restore_tensor(saved := tensor_of(40 if step < 0 else step, SHAPE), step)
+            assert found == abs(step) and (restored == saved).all()
+
+
+@pytest.mark.parametrize("kind", ["servers", "folder", "bucket"])
+def test_a_store_of_format_8_keeps_its_negative_steps_and_all_that_has_led_to_them(tmp_path, request, kind):
+    place, archive = extract("stores-8.tar.xz", tmp_path) / kind, tmp_path / f"{kind}-archive"
+    if kind == "bucket":
+        run_on_new_loop(upload(place, place := request.getfixturevalue("bucket")))
+    with Hosted(archive, tmp_path / "archive-logs") as second:
+        assert_opens_whole(second, "on", [1, 2, 3, -4, 4, 5], [1, 2, 3, 4, 5])  # nothing there tells of the rewind
+    with Cluster(place, nodes=3) if kind == "servers" else Hosted(place, tmp_path / "logs") as store:
+        assert_opens_whole(store, "on", [1, 3, -4, 2, 4, 5], [1, 2, 4, 5])
+        assert_opens_whole(store, "back", [1, 3, 2, 4, 5, -4], [1, 2, 3, -4])
+        with store.launch("back", 1, hosts=1, archive=archive) as job:
+            assert job.restore_tensor(tensor_of(40, SHAPE))[0] == 4
+            job.commit(6, tensor_of(6, SHAPE))
+            assert list(job.ranks[0].history().values()) == [1, 2, 3, -4, 6]
+            assert job.ranks[0].steps_left_behind() == [4, 5]
+        assert store.steps("back") == [1, 3, 2, 4, 5, -4, 6]
+    assert sorted(each.step for each in Admin(archive).checkpoints("back")) == [-4, 1, 2, 3, 4, 5, 6]

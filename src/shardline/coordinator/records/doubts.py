@@ -7,6 +7,7 @@ same. Otherwise the archive may have the only copies, which then stay until an o
 
 from collections.abc import Collection, Iterable
 
+from shardline.format import history
 from shardline.format.records import Bond, Checkpoint, Run
 
 _OFFERS_MAX = 16
@@ -26,9 +27,10 @@ def note_departure(run: Run) -> None:
 
 def note_loss(run: Run, lost: Collection[Checkpoint]) -> None:
     """No new save may replace an archive's copy of a kept step, and no job pass over that of the furthest."""
-    highest = max((each.step for each in run.checkpoints), default=0)
+    progress = history.progress(run)
+    highest = max(progress.values(), default=0)
     kept = set(run.kept_steps).difference(run.periodic_steps)
-    if any(each.step == highest or each.step in kept for each in lost):
+    if any(progress[each.serial] == highest or each.step in kept for each in lost):
         run.offers = {}
     elif lost:
         note_departure(run)

@@ -1,0 +1,11 @@
+# The checks of a recorded history
+
+These changed with [the history](../a-run-records-its-history.md).
+
+| Check | Before | Now | Can a broken promise pass only the new one? |
+|---|---|---|---|
+| `test_a_save_does_not_replace_a_step_that_an_operator_kept` | A job with `overwrite` replaces a kept step that a rewind has passed. | That step makes way. | No. The old one pinned a loss. The simulator now forbids that loss too. |
+| The simulator's `wrongly_abandoned` | A rewind abandons nothing that is older and no higher than its target, by name. | The same by the steps that were saved. | No. By name, it allowed the loss of all steps at a rewind to a negative one. |
+| The simulator's age of a checkpoint | Its serial. | The order in which the auditor has seen the commits. | No. The manual speaks of the newest commits. The two differ if a save opens first and commits last. |
+| The simulator's new numbers | Only a kept step makes way. | So may the last sound step of its experiment, for a commit with NaNs. | No. A new check also forbids any commit to cost the run its last sound step. |
+| The simulator's "sound" | It may pass over a newer sound step only if that is abandoned, or above the latest. | Also if the programs' own restores show that a later job may have gone on from below it, and the record says that it has not led to the latest. | Only if the record's lines are wrong in just such a case. The property test compares those with the true parents. |
