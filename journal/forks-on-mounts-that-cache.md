@@ -10,7 +10,7 @@
 
 - A line's records have its name in theirs, so each name has one mount, and [the proof of the numbered records](numbered-records.md) holds within a line.
 - A line leaps over the serials that the other may have issued, and never declares those dead, nor the saves that were open.
-- The line with the highest term is the run's. Whoever lists a lower one that has gone on takes in its commits, its kept steps and what it has declared dead. The next record stores that, and only then are the lower line's records deleted.
+- The line with the highest term is the run's. Whoever lists a lower one that has gone on takes in its commits, its kept steps, its branches and what it has declared dead. The next record stores that, and only then are the lower line's records deleted.
 
 The commits that turn up are treated as an old job's that land behind a restart's restore. They become the latest unless the restart has committed, and a save of the same step replaces one. They are also in doubt, so retention spares them: a restart that saw no run at all would otherwise retire a long run's last steps with its first three.
 

@@ -18,10 +18,13 @@ def free_number(step: int, taken: Collection[int]) -> int:
     return next(each for each in count(max(-abs(step), _LOWEST_START), -1) if each != step and each not in taken)
 
 
+def renumbered(old: Checkpoint, step: int) -> Checkpoint:
+    return msgspec.structs.replace(old, step=step, saved_as=old.saved_step, number=0, is_redone=True)
+
+
 def renumber(run: Run, old: Checkpoint, step: int) -> None:
     """It stays kept, if it was. A follower does not get it again."""
-    new = msgspec.structs.replace(old, step=step, saved_as=old.saved_step, number=0, is_redone=True)
-    run.checkpoints = [new if each.serial == old.serial else each for each in run.checkpoints]
+    run.checkpoints = [renumbered(old, step) if each.serial == old.serial else each for each in run.checkpoints]
     run.kept_steps, run.periodic_steps, run.kept_for_source = (
         [step if each == old.step else each for each in steps]
         for steps in (run.kept_steps, run.periodic_steps, run.kept_for_source)
