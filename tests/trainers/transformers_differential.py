@@ -193,12 +193,12 @@ def check_a_return_to_a_step_that_has_made_way():
     """Steps 4 and 6 are kept, and a second try from step 2 saves them again. The first try is then resumed."""
     options, admin = BEST | {"load_best_model_at_end": True}, Admin(STORE)
     unbroken = Job("way", False, **options).train()
-    run = Job("way", True, ("on_step_begin", 7), **options).train().run
+    run = Job("way", True, ("on_step_begin", 9), **options).train().run
     if dist.get_rank() == 0:
         for step in 4, 6:
             admin.keep(run, step)
         admin.rewind(run, 2)
-    Job("way", True, ("on_step_begin", 7), **options, weight_decay=0.5, max_grad_norm=0.01).train()
+    Job("way", True, ("on_step_begin", 9), **options, weight_decay=0.5, max_grad_norm=0.01).train()
     if dist.get_rank() == 0:
         admin.rewind(run, -6)
     assert Job("way", True, **options).train().result()["weights"] == unbroken.result()["weights"]
