@@ -79,7 +79,8 @@ def test_the_archive_doubts_its_steps_if_either_line_has_lost_a_kept_one(is_ours
         rules.set_kept(run, 1, True)
         doubts.note_offer(run, 0, 7)
 
-    assert (lines := Lines(is_ours_first, offer)).merged().offers == {7: "unbroken"}
+    lines = Lines(is_ours_first, offer)
+    assert lines.merged().offers == {7: "unbroken"}
     rules.remove_checkpoints(lines.first, [1], gives_up=True)
     assert not lines.merged().offers
 
@@ -90,4 +91,5 @@ def test_the_last_sound_step_makes_way_for_ours_of_the_same_number():
         Writer(run).restore().commit(3)
         nans = [NaNs.among(["w"] * (run is lines.first or each.step < 3)) for each in run.checkpoints]
         run.checkpoints = [msgspec.structs.replace(x, nans=y) for x, y in zip(run.checkpoints, nans, strict=True)]
-    assert steps_of(run := lines.merged()) == [-3, 2, 3] and not run.checkpoints[0].nans
+    run = lines.merged()
+    assert steps_of(run) == [-3, 2, 3] and not run.checkpoints[0].nans
