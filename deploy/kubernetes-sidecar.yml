@@ -6,7 +6,8 @@
 # job.env has SHARDLINE_STORE, the bucket's variables or SHARDLINE_TOKEN, and a random SHARDLINE_AGENT_TOKEN.
 # To outlive a kill with no notice too, mount a folder of the node's own disk that belongs to the user in the agent's
 # container, and name it in SHARDLINE_LOCAL_DIR. Only a node's administrator can provide that. Give it no fsGroup.
-# Without a sidecar, put `shardline run --` before torchrun, and leave SHARDLINE_REQUIRE_SERVICE out.
+# Keep `shardline run` as the trainer's first process. The kernel drops SIGTERM for a first process that has no handler,
+# such as a shell or `deepspeed`, and the sidecar would then get no time. Without a sidecar, leave SHARDLINE_REQUIRE_SERVICE out.
 apiVersion: v1
 kind: Service
 metadata:
@@ -51,8 +52,8 @@ spec:
       containers:
         - name: trainer
           image: registry.example.com/trainer:1
-          command: [torchrun, --nnodes=4, --nproc-per-node=8, --rdzv-backend=c10d, "--rdzv-endpoint=train-0.train:29500"]
-          args: [examples/train.py, "--store=$(SHARDLINE_STORE)"]
+          command: [shardline, run, --, torchrun, --nnodes=4, --nproc-per-node=8, --rdzv-backend=c10d]
+          args: ["--rdzv-endpoint=train-0.train:29500", examples/train.py, "--store=$(SHARDLINE_STORE)"]
           envFrom:
             - secretRef: {name: shardline-job}
           env:

@@ -1,6 +1,6 @@
 # Outliving the scheduler's notice
 
-> **Replaced in part.** If a host has fewer than three arenas, a worker may now [go on after SIGTERM](a-whole-snapshot-at-notice.md) until a snapshot is whole.
+> **Replaced in part.** If a host has fewer than three arenas, a worker may now [go on after SIGTERM](a-whole-snapshot-at-notice.md) until a snapshot is whole. Our handler now [stands before a program's own](bugs/a-foreign-handler-hides-the-notice.md), and an exit [waits for as long as the commit is under way](bugs/an-exit-gives-up-on-a-commit-under-way.md).
 
 ## The problem
 

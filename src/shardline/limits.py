@@ -44,7 +44,7 @@ JOB_REQUEST_BYTES_MAX = 32 * MIB
 """The largest thing that a job sends is a host's layout, compressed."""
 
 NOTICE_SECONDS = 25.0
-"""How long SIGTERM leaves a worker alive at most. Kubernetes, Slurm and torchrun all kill it after 30 s by default."""
+"""How long an exit waits with no commit under way. Kubernetes, Slurm and torchrun all kill after 30 s by default."""
 LEAVING_SECONDS = 3.0
 """How long `close` waits for a folder or a bucket to show that the job has ended. Its agents may not outlive it."""
 RETRY_SECONDS = 0.1

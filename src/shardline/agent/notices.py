@@ -11,12 +11,25 @@ from shardline.agent import calls
 from shardline.agent.launch import HostLaunch, Worker
 from shardline.agent.worker_channel import Messages
 from shardline.errors import ShardlineError
-from shardline.limits import RETRY_SECONDS
+from shardline.limits import NOTICE_SECONDS, RETRY_SECONDS
 from shardline.protocol.coordinator_api import OnNotice
 from shardline.rpc.host_channel import SharedMemory
+from shardline.runtime import clock
 from shardline.runtime.tasks import first_of
 
 log = logging.getLogger(__name__)
+
+PROGRESS, GO_ON = b".", b"!"
+"""What a process that waits may hear. native/notice.c has them too."""
+_PROGRESS_SECONDS = 0.25
+
+
+def note_notice(launch: HostLaunch, workers: Iterable[Worker]) -> None:
+    """Have each newest snapshot committed from now on. The workers go on, as their own handlers say."""
+    for worker in workers:
+        worker.member.is_noticed |= not worker.member.read_only
+    launch.saves.mover.act()  # The local disk must not wait for a leader.
+    launch.report_status(urgently=True)
 
 
 class Notices:
@@ -35,6 +48,10 @@ class Notices:
         """Whether some process waits until this launch's work is safe."""
         return any(_goes_with(launch, each) for each in self._held)
 
+    def note_for_all(self) -> None:
+        for launch in self._launches():
+            note_notice(launch, launch.present())
+
     async def pause(self, launch: HostLaunch, worker: Worker, end: SharedMemory) -> None:
         """Keep a worker that has had SIGTERM in its launch, and let it run while the job lacks a whole snapshot."""
 
@@ -49,11 +66,13 @@ class Notices:
         try:
             with contextlib.suppress(OSError), socket.socket(fileno=end.detach()) as sock:
                 note(is_paused=True)
-                await self._until(launch, lambda: answer() != "wait")
+                while answer() == "wait":
+                    answered = self._until(launch, lambda: answer() != "wait")
+                    await first_of(answered, self._tell_of_progress(launch, sock))
                 if answer() == "go on":
                     log.info("Rank %d of %r goes on until a snapshot is whole", worker.member.rank, launch.id.run)
                     note(is_paused=False)
-                    sock.send(b".", socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT)
+                    sock.send(GO_ON, socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT)
                     await self._until(launch, lambda: answer() != "go on")
         finally:
             self._pauses -= 1
@@ -73,12 +92,23 @@ class Notices:
         async def serve_exit() -> None:
             if await loop.sock_recv(tie, 1):
                 await launch.changed.until(lambda: worker.member.left, RETRY_SECONDS)  # its last words may be unread
-                await first_of(self._make_safe(launch), loop.sock_recv(tie, 1))
+                await first_of(self._make_safe(launch), loop.sock_recv(tie, 1), self._tell_of_progress(launch, tie))
 
         loop = asyncio.get_running_loop()
         with contextlib.suppress(OSError), socket.socket(fileno=end.detach()) as tie:
             tie.setblocking(False)
             await first_of(until_needless(), serve_exit())
+
+    async def _tell_of_progress(self, launch: HostLaunch, waiter: socket.socket) -> None:
+        """Never return. Each word gives the waiter `NOTICE_SECONDS` more, up to `save_deadline` in all."""
+        seconds = max((each.member.save_deadline for each in launch.workers.values()), default=0)
+        until = clock.now() + seconds - NOTICE_SECONDS
+        while True:
+            launches = [each for each in self._launches() if _goes_with(each, launch)]
+            if clock.now() < until and any(map(_is_being_made_safe, launches)):
+                with contextlib.suppress(OSError):
+                    waiter.send(PROGRESS, socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT)
+            await asyncio.sleep(_PROGRESS_SECONDS)
 
     async def _make_safe(self, launch: HostLaunch) -> None:
         if not self._is_safe(launch):
@@ -100,6 +130,13 @@ class Notices:
     async def _until(self, launch: HostLaunch, condition: Callable[[], bool]) -> None:
         while not await launch.changed.until(condition, RETRY_SECONDS):  # other launches' news does not wake it
             pass
+
+
+def _is_being_made_safe(launch: HostLaunch) -> bool:
+    """A host whose own upload is done counts too, since it may have the leader or a mirror."""
+    view = launch.view
+    is_committing = view is not None and view.upload is not None and not (launch.trouble or view.hindrance)
+    return is_committing or any(part.writing for part in launch.saves.parts())
 
 
 def _goes_with(launch: HostLaunch, noticed: HostLaunch) -> bool:

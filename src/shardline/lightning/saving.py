@@ -109,14 +109,6 @@ class SavesToShardline(Strategy):
             self._open().learn()  # A wrong store shows now, and not at the first save.
             if self.snapshot_every:
                 trainer.callbacks.append(Snapshots(self.snapshot_every))
-                signals = trainer._signal_connector
-                signals._sigterm_notifier_fn = partial(self._on_sigterm, signals)
-
-    def _on_sigterm(self, signals: Any, *arguments: Any) -> None:
-        """Lightning's handler makes a broadcast, which hangs if another rank is in a collective of its step by then."""
-        if self._run:
-            self._run.ckpt.expect_the_end()
-        type(signals)._sigterm_notifier_fn(signals, *arguments)
 
     def on_train_start(self) -> None:
         super().on_train_start()

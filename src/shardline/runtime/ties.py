@@ -1,13 +1,15 @@
 """Keeps a process from exiting before its host's work is safe, since a scheduler then kills the host's agent.
 
 A *tie* is a socket whose other end the agent has. The process writes to it as it exits, and the agent hangs up once
-nothing would be lost. Under torchrun the ties are the launcher's, so workers may die at once, and a restart of them
-waits for nothing. See journal/outliving-the-notice.md.
+nothing would be lost. Until then it writes a byte now and then while a commit is under way. Under torchrun the ties are
+the launcher's, so workers may die at once, and a restart of them waits for nothing. See
+journal/outliving-the-notice.md.
 """
 
 import atexit
 import contextlib
 import os
+import selectors
 import signal
 import socket
 import sys
@@ -18,8 +20,8 @@ from typing import NoReturn
 from shardline.limits import NOTICE_SECONDS
 
 WARNING = (
-    f"shardline: This host's newest snapshot is not committed after {NOTICE_SECONDS:g} s, and is lost if its agent "
-    "ends with the job. To wait longer, start the job with `shardline run`.\n"
+    "shardline: This host's newest snapshot is not committed, and is lost if its agent ends with the job. To wait "
+    "for all of `save_deadline` even while the store is out, start the job with `shardline run`.\n"
 )
 _VARIABLE = "SHARDLINE_LAUNCHER"
 _OF_A_WORKER = "TORCHELASTIC_RUN_ID"
@@ -69,11 +71,8 @@ def to_this_process() -> socket.socket:
     return theirs
 
 
-@atexit.register
-def _await_own_agents() -> None:
-    """If the program handles SIGTERM, any exit may be its answer to the scheduler's notice."""
-    if callable(signal.getsignal(signal.SIGTERM)):
-        _await_agents(_own)
+def await_own_agents() -> None:
+    _await_agents(_own)
 
 
 def _await_agents(ties: Iterable[socket.socket]) -> None:
@@ -81,17 +80,20 @@ def _await_agents(ties: Iterable[socket.socket]) -> None:
         return
     # A scheduler may repeat its signal, and the handler would raise. Ctrl-C still ends the wait.
     handlers = signal.signal(signal.SIGTERM, signal.SIG_IGN), signal.signal(signal.SIGINT, signal.SIG_DFL)
-    deadline = time.monotonic() + NOTICE_SECONDS
-    for tie in waiting:
-        with contextlib.suppress(OSError):
-            tie.send(b".", socket.MSG_NOSIGNAL)
-    try:
+    with selectors.PollSelector() as selector:
         for tie in waiting:
-            tie.settimeout(max(deadline - time.monotonic(), 0.001))
-            with contextlib.suppress(ConnectionError):
-                tie.recv(1)
-    except TimeoutError:
-        sys.stderr.write(WARNING)
+            selector.register(tie, selectors.EVENT_READ, tie)
+            with contextlib.suppress(OSError):
+                tie.send(b".", socket.MSG_NOSIGNAL)
+        deadline = time.monotonic() + NOTICE_SECONDS
+        while selector.get_map() and (left := deadline - time.monotonic()) > 0:
+            for key, _ in selector.select(left):
+                if _has_hung_up(key.data):
+                    selector.unregister(key.data)
+                else:
+                    deadline = time.monotonic() + NOTICE_SECONDS
+        if selector.get_map():
+            sys.stderr.write(WARNING)
     for number, handler in zip((signal.SIGTERM, signal.SIGINT), handlers, strict=True):
         signal.signal(number, handler or signal.SIG_DFL)
 

@@ -185,8 +185,6 @@ class Trainer(transformers.Trainer):
 
     def _save_checkpoint(self, model: Any, trial: Any) -> None:
         args, step = self.args, self.state.global_step
-        if args.enable_jit_checkpoint and self.control.should_training_stop:
-            self._ckpt.expect_the_end()  # Ranks that have had SIGTERM at different times get here apart, and hang.
         if self._leaves_out():
             return
         self._ckpt.wait()  # Transformers never asks whether a save was skipped. It is not, once all ranks have waited.

@@ -35,6 +35,14 @@ if "agent" in sys.orig_argv:
     pathlib.Path(__file__).with_name("starting").touch()
     time.sleep(3)
 """
+SHORT_NOTICE = 3
+SHORTENING = f"import shardline.limits; shardline.limits.NOTICE_SECONDS = {SHORT_NOTICE}"
+LAUNCHERS = {
+    "passes nothing on": "import subprocess, sys; subprocess.run(sys.argv[1:])",
+    "kills its ranks": "import signal, subprocess, sys; rank = subprocess.Popen(sys.argv[1:]); "
+    "signal.signal(signal.SIGTERM, lambda *_: rank.kill()); rank.wait()",
+}
+"""On one node `deepspeed` does the first. Open MPI's `mpirun` does the second, a second after SIGTERM."""
 
 
 @contextlib.contextmanager
@@ -103,12 +111,73 @@ def test_a_worker_dies_of_sigterm_once_its_snapshot_is_committed(cluster, upload
 
 
 def test_a_worker_whose_commit_takes_too_long_dies_and_says_so(cluster, uploads_held):
-    with job(cluster) as (worker,):
+    with job(cluster, OPTIONS=f'{{"save_deadline": {NOTICE_SECONDS}}}') as (worker,):
         began = time.monotonic()
         worker.terminate()
         assert worker.wait(PATIENCE) == KILLED
         assert time.monotonic() - began > NOTICE_SECONDS - 1
         assert "shardline run" in worker.stderr.read()
+
+
+@pytest.fixture
+def short_notice(tmp_path):
+    """The variables with which a job waits only `SHORT_NOTICE` while no commit is under way."""
+    (tmp_path / "sitecustomize.py").write_text(SHORTENING)
+    return {"PYTHONPATH": os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))}
+
+
+@pytest.mark.parametrize(("how", "before"), [("waits", []), ("handler exits", []), ("waits", TORCHRUN)])
+def test_an_exit_waits_for_as_long_as_its_commit_is_under_way(cluster, uploads_held, short_notice, how, before):
+    with job(cluster, how=how, before=before, **short_notice) as (process,):
+        process.terminate()
+        eventually(lambda: cluster.status().saves, AT_ONCE)
+        time.sleep(2 * SHORT_NOTICE)
+        assert process.poll() is None
+        uploads_held.close()
+        process.wait(PATIENCE)
+        assert cluster.steps("run") == [3]
+
+
+@pytest.mark.parametrize("how", ["waits", "handler exits"])
+def test_an_exit_waits_only_a_while_for_a_store_that_is_out(cluster, short_notice, how):
+    coordinators = (each.name for each in cluster.processes("coordinator"))
+    with job(cluster, how=how, **short_notice) as (worker,), cluster.frozen(*coordinators):
+        worker.terminate()
+        assert worker.wait(AT_ONCE) in (KILLED, 7)
+        assert "shardline run" in worker.stderr.read()
+
+
+@pytest.mark.parametrize("how", ["native handler", "handler goes on", "chained handlers", "late handler"])
+def test_a_program_that_goes_on_after_the_signal_gets_its_commit_and_can_restore(hosted_folder, how):
+    with job(hosted_folder, how=how) as (worker,):
+        worker.terminate()
+        eventually(lambda: hosted_folder.steps("run") == [3], AT_ONCE)  # a job that hangs gets that after 30 s
+        assert how == "native handler" or worker.stdout.readline() == "handled\n"
+        print("restore", file=worker.stdin, flush=True)
+        assert worker.stdout.readline() == "3 3\n"
+        tell_to_exit(worker, 0)
+        assert (worker.wait(PATIENCE), worker.stdout.read()) == (0, "")
+
+
+def test_a_program_under_run_can_restore_after_the_signal(hosted_folder):
+    with job(hosted_folder, how="handler goes on", before=RUN) as (run,):
+        run.terminate()
+        eventually(lambda: hosted_folder.steps("run") == [3], AT_ONCE)
+        print("restore", file=run.stdin, flush=True)
+        assert [run.stdout.readline() for _ in range(2)] == ["handled\n", "3 3\n"]
+        tell_to_exit(run, 0)
+        assert run.wait(PATIENCE) == 0
+
+
+def test_a_program_that_fails_after_a_library_has_taken_the_signal_waits_for_the_commit(cluster, uploads_held):
+    with job(cluster, how="native handler") as (worker,):
+        worker.terminate()
+        eventually(lambda: cluster.status().saves, AT_ONCE)
+        tell_to_exit(worker, 7)
+        assert_alive_for_a_while(worker)
+        uploads_held.close()
+        assert worker.wait(PATIENCE) == 7
+        assert cluster.steps("run") == [3]
 
 
 def test_a_forked_child_dies_at_once_and_its_parent_goes_on(cluster, uploads_held):
@@ -130,6 +199,16 @@ def test_a_worker_of_a_service_agent_dies_at_once(cluster, uploads_held):
     with serving(cluster, "agent", "--stay", "--host", "a"), job(cluster, SHARDLINE_REQUIRE_SERVICE="1") as (worker,):
         worker.terminate()
         assert worker.wait(AT_ONCE) == KILLED
+
+
+def test_the_first_process_of_a_container_leaves_the_notice_to_its_sidecar(cluster):
+    if not is_possible():
+        pytest.skip("It needs namespaces.")
+    sidecar = serving(cluster, "agent", "--stay", "--host", "a")
+    with sidecar, job(cluster, before=AS_FIRST_PROCESS, SHARDLINE_REQUIRE_SERVICE="1") as (container,):
+        os.kill(only_child(container), signal.SIGTERM)
+        assert container.wait(AT_ONCE) == 128 + signal.SIGTERM
+        eventually(lambda: cluster.steps("run") == [3])
 
 
 def test_a_program_whose_handler_exits_with_an_error_waits_for_the_commit(cluster, uploads_held):
@@ -273,6 +352,16 @@ def test_the_first_process_of_a_pod_exits_with_143_after_the_commit(hosted_folde
     with job(hosted_folder, before=[*AS_FIRST_PROCESS, *before]) as (pod,):
         os.kill(only_child(pod), signal.SIGTERM)
         assert pod.wait(PATIENCE) == 128 + signal.SIGTERM
+    assert hosted_folder.steps("run") == [3]
+
+
+@pytest.mark.parametrize("launcher", LAUNCHERS)
+def test_run_has_the_snapshot_committed_under_a_launcher_that_hides_the_signal(hosted_folder, launcher):
+    if not is_possible():
+        pytest.skip("It needs namespaces.")
+    with job(hosted_folder, before=[*AS_FIRST_PROCESS, *RUN, sys.executable, "-c", LAUNCHERS[launcher]]) as (pod,):
+        os.kill(only_child(pod), signal.SIGTERM)
+        pod.wait(AT_ONCE)
     assert hosted_folder.steps("run") == [3]
 
 
