@@ -1,12 +1,14 @@
 """Gives each launch of an agent its leader, and says which peers may ask for what."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass
 from typing import Protocol
 
+from shardline.agent.claims import Caller, Claims
 from shardline.agent.context import AgentContext, HostContext
 from shardline.agent.launch import HostLaunch
 from shardline.agent.relay import Relay
+from shardline.agent.save.files import Owner
 from shardline.errors import AuthenticationError
 from shardline.hosting.follower import Follower, Party
 from shardline.hosting.offices import Offices
@@ -47,6 +49,9 @@ class Leaders(Protocol):
     def leads_a_copy(self, name: LaunchId, asker: Asker) -> bool:
         """Whether that leader is known to be of a copy of the launch's store. This never waits for the storage."""
 
+    def may_claim(self, owner: Owner, is_service: bool, is_of_this_host: bool) -> bool:
+        """Whether this agent should take what that launch has left. This never waits for the storage."""
+
     def forget_idle(self, warm_seconds: float) -> None: ...
 
     def hosts_a_coordinator(self) -> bool: ...
@@ -85,6 +90,10 @@ class StoresLeader:
     def leads_a_copy(self, name: LaunchId, asker: Asker) -> bool:
         return False
 
+    def may_claim(self, owner: Owner, is_service: bool, is_of_this_host: bool) -> bool:
+        """Any agent with the token reaches the one leader, and can upload any part."""
+        return True
+
     def forget_idle(self, warm_seconds: float) -> None:
         pass
 
@@ -101,6 +110,7 @@ class _Following:
     context: AgentContext
     relay: Relay
     stop: Callable[[], object]
+    launch: HostLaunch | None
     ended_at: float | None = None
 
 
@@ -112,22 +122,24 @@ class HostedLeaders:
         self._following: dict[LaunchId, _Following] = {}
         """The newest comes last."""
         self._background = TaskScope()
+        self._claims = Claims(offices, self._callers, self._background)
 
     def begin(self, name: LaunchId) -> HostLaunch:
         follower = Follower(name, self._offices, lambda: _party_of(launch))
         context = AgentContext(self._shared, follower)
         relay = Relay(self._offices.objects, name, follower, lambda: context.peer_address)
         context.tier = ObjectTier(relay, context.reader)
-        launch = HostLaunch(name, context)
+        launch = HostLaunch(name, context, follower)
         if earlier := self._following.pop(name, None):
             earlier.context.client.close()
-        self._following[name] = _Following(follower, context, relay, self._background.keep_running(follower.run).cancel)
+        stop = self._background.keep_running(follower.run).cancel
+        self._following[name] = _Following(follower, context, relay, stop, launch)
         return launch
 
     def end(self, name: LaunchId) -> None:
         self._following[name].stop()
         self._background.spawn(self._following[name].follower.card.withdraw())
-        self._following[name].ended_at = clock.now()
+        self._following[name].ended_at, self._following[name].launch = clock.now(), None
 
     def contexts(self) -> Collection[AgentContext]:
         return [each.context for each in self._following.values()]
@@ -160,6 +172,14 @@ class HostedLeaders:
             return True
         self._background.spawn(follower.note_if_of_a_copy(asker))
         return False
+
+    def may_claim(self, owner: Owner, is_service: bool, is_of_this_host: bool) -> bool:
+        return self._claims.allow(owner, is_service, is_of_this_host)
+
+    def _callers(self) -> Iterator[Caller]:
+        for name, each in self._following.items():
+            if members := [worker.member for worker in each.launch.workers.values()] if each.launch else []:
+                yield Caller(name.run, each.follower.may_write or not all(member.read_only for member in members))
 
     def forget_idle(self, warm_seconds: float) -> None:
         """A run's last context stays for as long as the warm cache may."""
@@ -201,4 +221,5 @@ def _party_of(launch: HostLaunch) -> Party:
         takes_snapshots=bool(view and (view.snapshots or view.snapshot_commit)),
         is_hindered=bool(view and view.hindrance),
         new_address=split_named(launch.context.peer_address)[1] if launch.saves.keeper.found else "",
+        store_id="" if launch.workers else launch.saves.keeper.found_store_id,
     )

@@ -101,7 +101,9 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     folders = folders._replace(spill=local if local and not spill_dir else folders.spill, local=local)
     if stay and memory_dir is None:
         folders = folders._replace(memory=HostFolder(_SHARED_MEMORY / place, is_optional=True))
-    strays = Strays([each for each in (folders.local, folders.spill) if each], folder_test(store, token))
+    strays = Strays(
+        [each for each in (folders.local, folders.spill) if each], folder_test(store, token), folders.memory
+    )
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
     former = former_ports(folders.of_this_host)  # the leader asks there before it gives a held snapshot up
     if peer_ports != "off":
@@ -126,7 +128,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
         signal.pthread_sigmask(signal.SIG_SETMASK, ())  # the worker that has started it may block signals
         if peer_ports != "off" and not peer_listener:
             role.listen_later(lambda: listen_for_peers(store, peer_ports, former))
-        sweeping = asyncio.create_task(strays.keep_sweeping())
+        sweeping = asyncio.create_task(strays.keep_sweeping(role.names_in_folders))
         await role.run(listener, settings.idle_seconds, stay)
         sweeping.cancel()
 

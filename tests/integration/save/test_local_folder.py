@@ -41,6 +41,7 @@ def test_only_what_other_agents_have_left_goes_and_only_after_a_week(tmp_path, v
     def leave(name, entry, days):
         (folder := disk / name).mkdir(0o700, parents=True)
         (folder / entry).mkdir()
+        (folder / entry / "unused").write_text(f"an-earlier-boot 0 {days * 86_400}")
         os.utime(folder, (then := time.time() - days * 86_400, then))
         return folder
 

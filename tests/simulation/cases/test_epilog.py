@@ -184,7 +184,12 @@ def test_foreign_files_are_never_committed(whose: str, tmp_path: Path, monkeypat
             folder = cluster.host_folders.path("memory", target)
             shutil.copytree(tmp_path / "theirs/memory" / source, folder, dirs_exist_ok=True)
         assert await step_of(restart(cluster, history), history, 60) == 2
-        await require_empty_folders(cluster)
+        if "release" in whose:  # Only that release can tell whether they are needed.
+            await asyncio.sleep(20)
+            theirs = {each.relative_to(tmp_path / "theirs") for each in tmp_path.glob("theirs/memory/*/part-*/*")}
+            assert {each.relative_to(cluster.host_folders.root) for each in cluster.host_folders.files()} == theirs
+        else:
+            await require_empty_folders(cluster)
         why = "no such launch" if "store" in whose else "store, host or user" if "host" in whose else "protocol 13"
         assert any(why in text for _, _, text in cluster.trace)
 

@@ -42,7 +42,7 @@ def test_an_agent_that_has_only_found_its_parts_commits_them_before_it_stops():
 def test_a_snapshot_that_the_folder_does_not_take_is_staged_and_the_held_one_stays(agent_dies):
     async def script(cluster, history):
         await outcomes(job := start(cluster, history, cluster.hosts, FOUR_AND_FOUR), 4)
-        (folder := cluster.host_folders.path("memory", "host0")).chmod(0o770)
+        (folder := cluster.host_folders.path("memory", "host0")).chmod(0o777)
         assert await outcomes(job, 8) == ["held"] * 4 + ["staged"] * 4
         kill_all(cluster, job) if agent_dies else job.kill()
         folder.chmod(0o700)
@@ -71,7 +71,7 @@ def test_a_folder_that_takes_no_snapshot_leaves_an_arena_for_saves(monkeypatch):
         both = [Action("snapshot", 1, waits=False), Action("save")]
         actions = [Action("save"), Action("snapshot"), Action("snapshot", 5), *both, FOR_GOOD]
         await outcomes(job := start(cluster, history, cluster.hosts, actions), 2)
-        cluster.host_folders.path("memory", "host0").chmod(0o770)
+        cluster.host_folders.path("memory", "host0").chmod(0o777)
         assert await outcomes(job, 5) == ["committed", "held", "staged", "staged", "committed"]
 
     seal = Uploader.seal

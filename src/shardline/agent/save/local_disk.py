@@ -1,4 +1,4 @@
-"""Finds what dead jobs have left in the local folder, and leaves word there of the jobs that run.
+"""Leaves word in the local folder of the jobs that run.
 
     <nonce>            Locked for as long as the worker with that nonce lives.
     launch-<random>    A *register* of one launch's workers on one host. Locked by their agent.
@@ -14,15 +14,12 @@ import contextlib
 import logging
 import os
 from collections.abc import Callable, Collection, Mapping
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
 
 from shardline.agent.save import files
-from shardline.agent.save.folder import HostFolder, LockedFile
-from shardline.agent.save.keeping import FoundPart, FoundRegister, find_parts
+from shardline.agent.save.folder import REGISTER, HostFolder, LockedFile
 from shardline.agent.worker_channel import WorkerChannel
-from shardline.errors import ShardlineError
 from shardline.protocol.agent_api import SignOfLife
-from shardline.protocol.coordinator_api import LaunchMember
 from shardline.rpc.host_channel import SharedMemory
 from shardline.runtime import clock
 from shardline.runtime.files import sync_directory
@@ -32,37 +29,9 @@ T = TypeVar("T")
 
 log = logging.getLogger(__name__)
 
-_PREFIX = "launch-"
-_SEARCH_SECONDS, _RETRY_SECONDS = 1.0, 5.0
+_RETRY_SECONDS = 5.0
 
 _thread = ThreadPool(1)
-
-
-class Leftovers(NamedTuple):
-    registers: list[FoundRegister]
-    parts: list[FoundPart]
-
-
-class LocalDisk:
-    def __init__(self, folder: HostFolder | None) -> None:
-        self._folder = folder
-        self.is_searched = folder is None
-        """Whether the last search has ended well."""
-
-    async def keep_searching(self, own: Callable[[], Collection[int]], take: Callable[[Leftovers], None]) -> None:
-        """`own` gives the nonces of the workers that have come to this agent."""
-        trouble = ""
-        while folder := self._folder:
-            try:
-                if found := await _off_the_loop(_search, folder, own()):
-                    take(found)
-                    self.is_searched, found = True, None
-            except OSError as error:
-                if trouble != (trouble := str(error)):
-                    log.warning("The agent cannot look through its local folder: %s", error)
-                self.is_searched = False
-            await asyncio.sleep(_SEARCH_SECONDS if self.is_searched or trouble else _SEARCH_SECONDS / 20)
-        await asyncio.Event().wait()
 
 
 class Registration:
@@ -82,7 +51,7 @@ class Registration:
         """The signs come first, or an agent that finds the register would take its workers for dead."""
 
         def write() -> None:
-            path, lock = self._folder.new_file(_PREFIX)
+            path, lock = self._folder.new_file(REGISTER)
             with open(lock.fd, "wb", closefd=False) as file:
                 file.write(packed)
             os.fsync(lock.fd)
@@ -118,33 +87,6 @@ class Registration:
         if self._signed:
             self._signed, self._entered = set(), set()
             asyncio.get_running_loop().run_in_executor(_thread, remove)
-
-
-def _search(folder: HostFolder, own: Collection[int]) -> Leftovers | None:
-    """Return None while another agent searches. A host's register and its parts must go to the same agent."""
-
-    def is_orphaned(members: list[LaunchMember]) -> bool:
-        """Workers that have outlived their agent have later parts in memory, and bring those to its successor."""
-        return all(each.nonce in own or not folder.is_alive(each.nonce) for each in members)
-
-    if folder.is_empty():
-        return Leftovers([], [])
-    if not (turn := folder.take_turn()):
-        return None
-    registers = []
-    for home in list(folder.claim_abandoned_files(lambda name: name.startswith(_PREFIX) or name.isdecimal())):
-        with contextlib.suppress(ShardlineError, OSError):
-            if home.path.name.startswith(_PREFIX):
-                registers.append(FoundRegister(home, files.unpack(home.path.read_bytes(), files.Register)))
-                continue
-        home.remove()
-    parts = (each for each in find_parts(folder) if is_orphaned(each.description.standing.members))
-    found = Leftovers(
-        [each for each in registers if is_orphaned(each.register.members)],
-        [each._replace(opened=files.open_part(each.home, each.description)) for each in parts],
-    )
-    del turn
-    return found
 
 
 async def _off_the_loop(job: Callable[..., T], *arguments: object) -> T:
