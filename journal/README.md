@@ -122,6 +122,7 @@ Each line states what holds today. A † marks a page of which a later one has r
 - [Outliving the scheduler's notice](outliving-the-notice.md) †: After SIGTERM, torchrun, `shardline run` or the worker itself waits until the host's work is safe.
 - [A notice is spent on the held snapshot first](the-held-snapshot-first.md): If both holders of a part must stop, the held snapshot is committed before a newer one.
 - [A whole snapshot at the notice](a-whole-snapshot-at-notice.md): With few arenas, no rank dies of SIGTERM while another could still need it for a whole snapshot.
+- [A part is deleted only on proof](only-on-proof.md): An agent deletes a part only for a failed checksum or on its own store's word, and claims only what it can commit.
 
 ### Restores
 
@@ -157,6 +158,7 @@ Each line states what holds today. A † marks a page of which a later one has r
 - [Seeing that a run is protected](seeing-that-a-run-is-protected.md): One function judges a run from its record and what a leader sees, for `status --check` and the metrics alike.
 - [Preemption under Slurm, and watching snapshots](preemption-and-watching-snapshots.md) †: The held step is read from the live snapshots when somebody asks, and snapshots have a counter of their own.
 - [Small switches that are off by default](small-switches.md) †: A default loses nothing, trusts nobody and opens no port. The page says why each small switch is off.
+- [A run records its history](a-run-records-its-history.md): Each commit names its line of work, and one module says what has led to what. Only a rewind abandons.
 
 ### Security
 

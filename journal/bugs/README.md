@@ -12,7 +12,7 @@ Three lessons run through the families:
 | Area | Families |
 |---|---|
 | The catalog and its leader | [A second consensus, with exceptions](#a-second-consensus-with-exceptions)<br>[A copy or a stranger was taken for the store](#a-copy-or-a-stranger-was-taken-for-the-store)<br>[A backup was put back](#a-backup-was-put-back)<br>[An etcd member misjudged its disk or its fellows](#an-etcd-member-misjudged-its-disk-or-its-fellows)<br>[A new leader or agent knew less than the last](#a-new-leader-or-agent-knew-less-than-the-last)<br>[A request came late or twice, or a check was out of date](#a-request-came-late-or-twice-or-a-check-was-out-of-date)<br>[A pin or a launch ended too soon, or never](#a-pin-or-a-launch-ended-too-soon-or-never) |
-| Snapshots | [Silence was taken for a loss](#silence-was-taken-for-a-loss)<br>[The minute was spent for nothing](#the-minute-was-spent-for-nothing)<br>[A copy was counted that was not there, or an arena was not free](#a-copy-was-counted-that-was-not-there-or-an-arena-was-not-free)<br>[The store tried to know whether a restore had returned](#the-store-tried-to-know-whether-a-restore-had-returned)<br>[Parking](#parking)<br>[Something harmless ended work that was not committed](#something-harmless-ended-work-that-was-not-committed)<br>[Work that had been replaced committed late](#work-that-had-been-replaced-committed-late)<br>[A rollback was inferred from counts](#a-rollback-was-inferred-from-counts)<br>[A sound program was blamed](#a-sound-program-was-blamed) |
+| Snapshots | [Silence was taken for a loss](#silence-was-taken-for-a-loss)<br>[An agent took "I cannot tell" for "dead" or "absent"](#an-agent-took-i-cannot-tell-for-dead-or-absent)<br>[The minute was spent for nothing](#the-minute-was-spent-for-nothing)<br>[A copy was counted that was not there, or an arena was not free](#a-copy-was-counted-that-was-not-there-or-an-arena-was-not-free)<br>[The store tried to know whether a restore had returned](#the-store-tried-to-know-whether-a-restore-had-returned)<br>[Parking](#parking)<br>[Something harmless ended work that was not committed](#something-harmless-ended-work-that-was-not-committed)<br>[Work that had been replaced committed late](#work-that-had-been-replaced-committed-late)<br>[A rollback was inferred from counts](#a-rollback-was-inferred-from-counts)<br>[A sound program was blamed](#a-sound-program-was-blamed) |
 | Disks, buckets and links | [Upkeep counted a copy that it could not rely on](#upkeep-counted-a-copy-that-it-could-not-rely-on)<br>[A full or read-only disk stopped its own cure](#a-full-or-read-only-disk-stopped-its-own-cure)<br>[An error was put in the wrong class](#an-error-was-put-in-the-wrong-class)<br>[No checksum covered the step between two checks](#no-checksum-covered-the-step-between-two-checks)<br>[A mount went, or showed another store](#a-mount-went-or-showed-another-store)<br>[A reader could not reach the job's coordinator](#a-reader-could-not-reach-the-jobs-coordinator)<br>[The agent's rights were not the job's](#the-agents-rights-were-not-the-jobs)<br>[A wait had no end, or no need](#a-wait-had-no-end-or-no-need)<br>[Descriptors, threads or memory ran out](#descriptors-threads-or-memory-ran-out)<br>[It worked only at the size of the tests](#it-worked-only-at-the-size-of-the-tests) |
 | Retention and archives | [Retention did not know what the user wanted kept](#retention-did-not-know-what-the-user-wanted-kept)<br>[A number was taken for an identity](#a-number-was-taken-for-an-identity)<br>[An archive worked out descent and releases](#an-archive-worked-out-descent-and-releases)<br>[The archive was behind, and nobody was told](#the-archive-was-behind-and-nobody-was-told) |
 | The trainer's process | [Signals, forks and the end of the interpreter](#signals-forks-and-the-end-of-the-interpreter)<br>[`close` misjudged how the program was ending](#close-misjudged-how-the-program-was-ending)<br>[The guard of an overlapped copy failed open](#the-guard-of-an-overlapped-copy-failed-open)<br>[We searched or hooked the whole process](#we-searched-or-hooked-the-whole-process) |
@@ -182,6 +182,21 @@ A timer that runs out proves nothing. The judge may itself have been deaf, and t
 - [Timers gave up held snapshots whose parts were all sound](timers-cost-a-held-snapshot.md)
 - [A job's own restore of "held" gave the snapshot up after 10 s](a-rollback-gave-its-snapshot-up-too-soon.md)
 
+### An agent took "I cannot tell" for "dead" or "absent"
+
+[A part is now deleted only on proof.](../only-on-proof.md)
+
+- [A folder that a group may write counts as empty](a-group-writable-folder-counts-as-empty.md)
+- [A job on a copy of the bucket takes the held snapshot](a-job-on-a-copy-takes-the-snapshot.md)
+- [An agent that cannot use the parts locks them](a-neighbour-locks-the-parts.md)
+- [An agent whose key is refused drops the held snapshot](a-refused-agent-drops-the-snapshot.md)
+- [A sweep may remove a part that another host is writing](a-sweep-removes-a-part-that-is-being-written.md)
+- [A wrong date deletes another store's parts](a-wrong-date-deletes-another-stores-parts.md)
+- [An agent deletes another release's held parts](another-release-deletes-the-parts.md)
+- [Another store at the same path deletes a held snapshot](another-store-at-the-path-deletes-the-parts.md)
+- [A host says that it has nothing while the parts lie on its disk](lingering-workers-hide-the-disks.md)
+- [One bad inode hides the whole local disk](one-bad-inode-hides-the-local-disk.md)
+
 ### The minute was spent for nothing
 
 Once silent holders got a minute, every leader that could not know that nothing was left spent it. Each fact that was recorded to shorten the wait had to be withdrawn in time, and one that was not cost a snapshot. A count that must be cleared cannot be safe, so [the record no longer has one](../held-only-when-known.md#the-record-counts-no-silence), and [a census](../a-census-of-the-holders.md) asks the hosts instead.
@@ -328,6 +343,7 @@ A fragment that is listed may be unsynced, rotten, a duplicate in the same domai
 - [A durable fragment was deleted in favour of a copy that was not synced](duplicate-goes-for-an-unsynced-copy.md)
 - [A drain dropped the only intact copy of a fragment](drain-drops-the-intact-duplicate.md)
 - [Servers refused `rm --lost` for a step that had rotted](servers-do-not-give-up-a-rotten-step.md)
+- [After one slow save, the next four could not lose two nodes](a-mended-node-costs-the-second-parity.md)
 
 ### A full or read-only disk stopped its own cure
 
@@ -382,6 +398,7 @@ Making a fresh checksum blesses whatever has gone wrong since the last check, so
 - [An owner gave damaged strips a fresh checksum](strips-vouch-for-damaged-blocks.md)
 - [`copy` succeeded for a step that the target could not restore](copy-vouches-for-a-damaged-step.md)
 - [Rot in one of three etcd members stops the whole store](rot-in-one-etcd-member-stops-the-store.md)
+- [Rot in a spilled part was committed as good bytes](rot-in-a-spill-is-committed.md)
 
 ### A mount went, or showed another store
 
@@ -460,6 +477,7 @@ Keepalives, retries and new plans all passed for progress, and a dead job's open
 - [A restore stays slow after its link has healed](restore-stays-slow-on-a-healed-link.md)
 - [`rm --all` could not give up a snapshot, though errors advised it](rm-all-cannot-give-up-a-stuck-snapshot.md)
 - [A rescue stayed behind an upload that had never begun](a-rescue-stays-behind-a-stuck-upload.md)
+- [A spill disk that hangs stops all snapshots](a-hung-spill-disk-silences-the-host.md)
 
 ### Descriptors, threads or memory ran out
 
@@ -474,6 +492,7 @@ Any call can fail for lack of these, also in a loop that only tidies up, and wor
 - [A restore with one free descriptor raised a bare OSError](restore-raises-a-bare-oserror.md)
 - [`prepare` raised while the agent was freeing memory for it](prepare-gives-up-on-an-eviction.md)
 - [Memory was counted as free that a kernel without overcommit would refuse](strict-overcommit-kills-a-worker.md)
+- [Fetches in pairs doubled an agent's window](pairs-double-the-window.md)
 
 ### It worked only at the size of the tests
 
@@ -512,6 +531,9 @@ Scaled-down tests hide limits on a message or a record, and work on the event lo
 - [A step that proved the best just after its save was retired](transformers-late-best-step-is-retired.md)
 - [A restart with a lower limit retired steps before it had saved](transformers-resume-alone-retires-steps.md)
 - [`rm --lost` passes over a step that was fetched back](rm-lost-passes-over-a-step-that-was-fetched-back.md)
+- [Joining two lines undid a `keep`, and dropped branches](a-merge-undid-a-keep.md)
+- [A second rewind destroyed a kept step](a-second-rewind-destroyed-a-kept-step.md)
+- [The last sound step could go](the-last-sound-step-could-go.md)
 
 ### A number was taken for an identity
 
@@ -527,6 +549,9 @@ A step can be saved again, a serial is issued again by a new or restored store, 
 - [`keep` took another try of the same launch](keep-takes-another-try-of-its-launch.md)
 - [`keep` refused the rank's own commit](keep-refuses-its-own-commit.md)
 - [`close` returned although the archive lacked the last commit](close-misses-a-commit-after-a-put-back.md)
+- [A rewind to a negative step had every daily checkpoint deleted](a-rewind-to-a-negative-step-deleted-the-dailies.md)
+- [`rm --lost` could fall back to a kept step's twin](rm-lost-fell-back-to-a-twin.md)
+- [`report` blamed a step that a rewind had left](the-report-blamed-an-abandoned-step.md)
 
 ### An archive worked out descent and releases
 
@@ -558,6 +583,7 @@ To follow its store's retention, an archive had to tell a descendant from a fork
 - [The only copy of a kept step is merely spared in the archive](late-keep-of-a-lost-step-only-spares.md)
 - [A copy undoes the release of a lost step](a-copy-undoes-the-release-of-a-lost-step.md)
 - [An archive guesses the mark of a lost step](an-archive-guesses-the-mark-of-a-lost-step.md)
+- [An archive deleted daily checkpoints that the store kept](an-archive-deleted-dailies-that-the-store-kept.md)
 
 ### The archive was behind, and nobody was told
 
@@ -592,6 +618,11 @@ A handler can call the Checkpointer between any two instructions of another call
 - [With `overlap`, a handler saved a state that a reader had half restored](overlap-hides-a-half-done-rollback.md)
 - [An agent took over its worker's blocked signals, and could not start if standard input was closed](agent-inherits-the-workers-quirks.md)
 - [A handler's `close` left the interrupted save without an outcome](handler-close-leaves-a-save-without-an-outcome.md)
+- [A container's first process used up its sidecar's time](a-first-process-uses-up-its-sidecars-time.md)
+- [Another handler of SIGTERM hid the notice](a-foreign-handler-hides-the-notice.md)
+- [Under `deepspeed` and `mpirun`, no worker can wait for the commit](a-launcher-hides-the-notice.md)
+- [An exit gave up on a commit that was under way](an-exit-gives-up-on-a-commit-under-way.md)
+- [After a handled SIGTERM, every restore raised](restores-fail-after-a-handled-sigterm.md)
 
 ### `close` misjudged how the program was ending
 
@@ -678,6 +709,7 @@ A name does not say whether its key was `3` or `"3"`, nor what container held it
 - [`describe` listed entries that the program had not saved](describe-lists-bookkeeping.md)
 - [A load without a template gave other keys](dcp-load-without-a-template-has-other-keys.md)
 - [`planner_data` split names at every dot](planner-data-splits-at-every-dot.md)
+- [A branch's restart applied its `rename` again](a-branch-renamed-twice.md)
 
 ### A value's owner was guessed from a rank's tensors
 
@@ -700,6 +732,7 @@ A meter may belong to a stage's layers or to a rank's data, and both look the sa
 - [A moved stage keeps the rank's schedule for a layer that both stages train](a-moved-stage-keeps-the-rank-s-schedule-for-a-shared-layer.md)
 - [A replica gets another replica's schedule](a-replica-gets-another-replica-s-schedule.md)
 - [A scheduler loses the keys that only its stage saved](a-scheduler-loses-keys-that-only-its-stage-saved.md)
+- [Another mesh of the same size got the old ranks' values](another-mesh-got-the-old-ranks-values.md)
 
 ### Optimizers and schedulers go by position
 
@@ -722,6 +755,7 @@ PyTorch numbers parameters and groups, and a scheduler keeps lists by those numb
 - [A list that a scheduler makes at its first step gives groups the wrong rates](a-list-that-a-scheduler-makes-late-is-not-fitted.md)
 - [A scheduler's list of functions bars a restore with other groups](a-scheduler-s-functions-bar-a-restore.md)
 - [A scheduler does not follow the groups of a `ZeroRedundancyOptimizer`](a-scheduler-does-not-follow-the-groups-of-a-zero-redundancy-optimizer.md)
+- [A scheduler's own list was cut to the number of parameter groups](a-scheduler-s-list-was-cut-to-the-groups.md)
 
 ### Two names shared one memory
 
@@ -755,6 +789,7 @@ NumPy, JAX and ml_dtypes call some casts safe that wrap, round or give NaN, and 
 - [Five rare values did not come back](odd-values.md)
 - [`cast=True` changed values for ten pairs of dtypes](cast-changes-small-integers.md)
 - [A strong JAX array came back weakly typed](jax-strong-array-comes-back-weak.md)
+- [A restore undid an optimizer's own loading code](an-optimizer-s-own-loading-was-undone.md)
 
 ## Adapters and files
 
@@ -856,6 +891,7 @@ Lightning lists folders to find "last" and a free name, and can save many states
 - [A stale pointer stops a resume from its path](lightning-stale-pointer-stops-the-resume.md)
 - [The step that stands for a program's own saves blocked later ones](lightning-placeholder-blocks-saves.md)
 - [Retention deleted the step of a pointer that was put back](lightning-put-back-step-is-retired.md)
+- [Lightning's "last" undid a rewind](lightnings-last-undid-a-rewind.md)
 
 ### A resume lost its place in the data
 
@@ -965,6 +1001,7 @@ A leader writes records back whole, so it drops any field that it does not know,
 - [After an upgrade, a Lightning hook undid a conversion that was never made](lightning-upgrade-undoes-a-hook-that-never-ran.md)
 - [An upgraded folder's records kept their old format](an-upgraded-folder-keeps-its-format.md)
 - [A verb of the new release stopped a job of the old one](a-new-verb-stops-an-older-job.md)
+- [A dry run stopped a job of the last release](a-dry-run-stops-an-older-job.md)
 
 ### A recipe or an environment was never tried
 

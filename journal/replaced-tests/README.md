@@ -13,6 +13,7 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 - [Tests that let a reader, or the records themselves, make the store](a-follower-before-its-store.md)
 - [A drain beside a read-only node](a-drain-beside-a-read-only-node.md)
 - [Tests that read the wire, or made tags](tls-in-place-of-tags.md)
+- [A second try for a slow node](a-second-try-for-a-slow-node.md)
 
 ### Snapshots and restores
 
@@ -37,6 +38,8 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 - [Tests that the rules of 0.2.0 had left behind](after-the-first-whole-run.md)
 - [Tests of the Slurm script's own agent](a-slurm-task-s-own-agent.md)
 - [Tests that pinned the leader's copy of the hosts' memory, or a loan to a reader](the-census.md)
+- [Tests that expected an agent to guess](tests-that-expected-a-guess.md)
+- [The test that pinned a wait of 25 s at SIGTERM](the-wait-at-sigterm.md)
 
 ### Retention and archives
 
@@ -49,6 +52,7 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 - [Two tests of an archive's earlier steps](earlier-steps-in-an-archive.md)
 - [Tests that the rules against lost checkpoints change](archives.md)
 - [A job that counts from zero begins the run again](counting-from-zero-begins-again.md)
+- [The checks of a recorded history](checks-of-a-recorded-history.md)
 
 ### The state and the adapters
 
@@ -130,6 +134,7 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 - [A takeover's pin, and its early commit](a-pin-before-the-takeover.md)
 - [An outage that meets an upload](an-outage-that-meets-an-upload.md)
 - [A seed that no longer reaches its bug](a-seed-that-has-drifted.md)
+- [A test compared two stale counts](counters-of-a-read-aside.md)
 
 ## Other changes, and readings of many at once
 
