@@ -1,38 +1,28 @@
-"""A plain value is saved up to NumPy's limit for one item, and beyond that is refused by its name."""
+"""A plain value may be larger than an item of NumPy's. What cannot be packed is refused by its name.
 
-import math
+The large buffers here are never touched, so they take no memory.
+"""
 
-import numpy as np
 import pytest
 
 from shardline import InvalidInputError, Keyed, PerRank
-from shardline.format import values
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.save import staging
 
-LIMIT = 100_001
-WRAPS = [bytes, lambda size: "x" * size, lambda size: PerRank(bytes(size)), lambda size: Keyed(0, bytes(size))]
-
 
 @pytest.fixture
-def stager(monkeypatch):
-    for module in values, staging:
-        monkeypatch.setattr(module, "VALUE_BYTES_MAX", LIMIT)
+def stager():
     yield staging.Stager(0, 1, thread := CopyThread())
     thread.close()
 
 
-def test_the_limit_is_that_of_numpy():
-    assert np.dtype(f"V{values.VALUE_BYTES_MAX}").itemsize == values.VALUE_BYTES_MAX
+def test_a_value_of_2_gib_gets_its_box(stager, monkeypatch):
+    monkeypatch.setattr(staging, "pack_plain", lambda *_: bytes(2 << 30))
+    _, _, copy_plan = stager._copy_plan_for({"buffer": b""})
+    assert copy_plan.held.itemsize.tolist() == [2 << 30]
 
 
-@pytest.mark.parametrize("wrap", WRAPS)
-def test_a_larger_value_is_refused_by_name(stager, wrap):
-    with pytest.raises(InvalidInputError, match=r"'buffer(\.0)?' cannot be saved, since .* less than 2 GiB"):
-        stager.plan({"buffer": wrap(LIMIT)}, 1)
-
-
-@pytest.mark.parametrize("wrap", WRAPS)
-def test_the_room_to_vary_does_not_take_a_smaller_one_over_the_limit(stager, wrap):
-    assert stager.plan({"buffer": wrap(LIMIT - 20)}, 1).make(math.inf) is not None
-    assert stager._copy_plan.held.itemsize.max() == LIMIT
+@pytest.mark.parametrize("wrap", [lambda each: each, PerRank, lambda each: Keyed(0, each)])
+def test_bytes_of_4_gib_are_refused_by_name(stager, wrap):
+    with pytest.raises(InvalidInputError, match=r"'buffer(\.0)?' cannot be saved, since .* less than 4 GiB"):
+        stager.plan({"buffer": wrap(bytes(4 << 30))}, 1)

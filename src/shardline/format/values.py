@@ -31,13 +31,9 @@ check_time: ContextVar[Callable[[], None]] = ContextVar("check_time", default=la
 """It is called for each item of a value, and may raise. So a save can keep to its `stall_limit` within a long list."""
 
 
-VALUE_BYTES_MAX = (2 << 30) - 1
-"""A packed value is one item of an array, and NumPy has no larger ones."""
-
-
 class TooLargeError(ValueError):
     def __init__(self) -> None:
-        super().__init__("a plain value must have less than 2 GiB")
+        super().__init__("each string, bytes or array in a plain value must have less than 4 GiB")
 
 
 class _Registered(NamedTuple):
@@ -94,10 +90,9 @@ def pack_value(value: object) -> bytes:
         body = msgspec.msgpack.encode(tree)
     except msgspec.EncodeError as error:  # Its lengths have 32 bits.
         raise TooLargeError from error
-    if (size := _LENGTH.size + len(body)) > VALUE_BYTES_MAX:
-        raise TooLargeError
+    size = _LENGTH.size + len(body)
     unit = max(256, 1 << size.bit_length() >> 4)
-    return _LENGTH.pack(len(body)) + body + bytes(min(-size % unit, VALUE_BYTES_MAX - size))
+    return _LENGTH.pack(len(body)) + body + bytes(-size % unit)
 
 
 def frozen(value: object) -> Unreadable:
