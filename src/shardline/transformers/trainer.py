@@ -25,6 +25,9 @@ from shardline.transformers.generators import generator_states, set_generator_st
 
 log = logging.getLogger("shardline")
 
+_OPERATIONS = "current_flos"
+"""Beside its generators, each rank saves how many floating-point operations it has yet to add to the total."""
+
 
 class Trainer(transformers.Trainer):
     """Saves to Shardline whenever the training arguments ask for a checkpoint. Its steps are the `global_step`.
@@ -150,7 +153,9 @@ class Trainer(transformers.Trainer):
     def _to_save(self) -> dict[str, Any]:
         callbacks = [*self.callback_handler.callbacks, self.control]
         fresh = transformers.TrainerState(stateful_callbacks=[c for c in callbacks if isinstance(c, ExportableState)])
-        state = self._objects() | {"generators": PerRank(generator_states(self.args.device))}
+        # To add the ranks' operations up, as a save does, would take a collective at each snapshot.
+        own = generator_states(self.args.device) | {_OPERATIONS: self.current_flos}
+        state = self._objects() | {"generators": PerRank(own)}
         if self._ckpt.rank == 0:  # The ranks' logs differ in their timings.
             fields = {field.name: getattr(self.state, field.name) for field in dataclasses.fields(self.state)}
             state["trainer_state"] = json.dumps(fields | {"stateful_callbacks": fresh.stateful_callbacks})
@@ -294,17 +299,22 @@ class Trainer(transformers.Trainer):
             self._snapped = self.state.global_step  # The job has yet to train, and to load its generators.
             return super()._prepare_for_training(max_steps, train_dataloader, resume_from_checkpoint)
         prepared = super()._prepare_for_training(max_steps, train_dataloader, None)
-        generators = PerRank(None, merge=lambda _: None)  # On another world size, each rank keeps its own.
+        generators = PerRank(None, merge=self._on_another_world_size)
         state = self._objects() | {"generators": generators, "batch_size": 0, "trainer_state": ""}
         self._ckpt.restore(state, self._listed if self._asked is None else self._asked)
         if state["trainer_state"] != self._resumed_state:
             raise UnavailableError(f"Step {self._resumed} was lost or replaced while the job resumed. Start it again.")
+        self.current_flos: float = generators.value.pop(_OPERATIONS, 0)
         self._generators = generators.value
         before, now = state["batch_size"], self.get_total_train_batch_size(self.args)
         if before != now and not self.args.ignore_data_skip:
             log.warning("A step had %d samples and now has %d, so the data goes on at another place.", before, now)
         self._finish_best_folder()
         return prepared
+
+    def _on_another_world_size(self, saved: list[dict[str, Any]]) -> dict[str, Any]:
+        """Each rank keeps its own generators, and the first takes over all operations since the last log."""
+        return {} if self._ckpt.rank else {_OPERATIONS: sum(each.get(_OPERATIONS, 0) for each in saved)}
 
     def _load_rng_state(self, checkpoint: str | None) -> None:
         """The base class calls this once it has skipped the batches that are done."""
