@@ -336,17 +336,12 @@ def test_a_resume_from_a_snapshot_leaves_out_no_work(job, loader, death):
     assert job(train_with_snapshots, False, loader) == job(train_with_snapshots, True, loader)
 
 
-def a_hook_reads_the_optimizer_s_state():
-    (model := Net()).on_save_checkpoint = lambda checkpoint: checkpoint["optimizer_states"][0]["param_groups"]
-    fit(model, 1)
-
-
 def the_module_loads_a_step_by_itself():
     assert Net.load_from_checkpoint(fit(Net(), 1).trainer.checkpoint_callback.best_model_path).trained == 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
-@pytest.mark.parametrize("case", [a_hook_reads_the_optimizer_s_state, the_module_loads_a_step_by_itself])
+@pytest.mark.parametrize("case", [the_module_loads_a_step_by_itself])
 def test_what_works_only_with_files(job, case):
     job(case)
 

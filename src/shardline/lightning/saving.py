@@ -29,6 +29,7 @@ from shardline.lightning.files import Pointer, own_path, real_path
 from shardline.lightning.finetuning import may_thaw
 from shardline.lightning.last import LAST, find_last, leave_last_to
 from shardline.lightning.older import remove_mark
+from shardline.lightning.optimizer_states import WITHOUT_MOMENTS, StatesToSave, with_changes
 from shardline.lightning.outages import train_on_in_outages
 from shardline.lightning.paths import LATEST, Paths
 from shardline.lightning.run import Run, step_of
@@ -95,6 +96,7 @@ class SavesToShardline(Strategy):
         """The table when the run was last open. `OnExceptionCheckpoint` removes its path after that."""
         self._unsynchronized: set[str] = set()
         """A layer that `fit` has thawed still differs between the ranks afterwards."""
+        self._states = StatesToSave(self.loads_in_place)
         self._go_on: Callable[[], None] | None = None
         """What is left to do for a resume when training starts."""
 
@@ -118,7 +120,7 @@ class SavesToShardline(Strategy):
             rest()
 
     def teardown(self) -> None:
-        self._go_on = None
+        self._go_on, self._states = None, StatesToSave(self.loads_in_place)
         try:
             if self._run:
                 skip_nothing(trainer := self.lightning_module.trainer)
@@ -128,12 +130,13 @@ class SavesToShardline(Strategy):
 
     def optimizer_state(self, optimizer: object) -> dict[str, Any]:
         """The base class may gather or copy the state before each save. The Checkpointer reads it in place."""
-        return {}
+        return self._states.show(optimizer)
 
     def save_checkpoint(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object = None) -> None:
         trainer, path = self.lightning_module.trainer, LATEST if str(filepath) == LATEST else own_path(filepath)
         is_own = path == LATEST or is_emergency(trainer, path) or (self.is_fitting and path in named_paths(trainer))
         path, is_own = self.broadcast((path, is_own))  # As in the base class, rank 0 says where a path leads.
+        self._states.settle(checkpoint, self.optimizers)
         if "optimizer_states" in checkpoint:
             note_place(trainer, checkpoint)
         if is_own and "optimizer_states" in checkpoint:  # No job can resume from `save_weights_only`.
@@ -151,6 +154,7 @@ class SavesToShardline(Strategy):
                     run.note_work_on_the_side()
 
     def snapshot(self, checkpoint: dict[str, Any], may_be_last: bool) -> None:
+        self._states.settle(checkpoint, self.optimizers)
         note_place(self.lightning_module.trainer, checkpoint)
         self._open().snapshot(
             state_of(checkpoint, self.lightning_module, self.optimizers, self.loads_in_place), may_be_last
@@ -195,7 +199,8 @@ class SavesToShardline(Strategy):
     def save_file(self, checkpoint: dict[str, Any], filepath: Any, storage_options: object) -> None:
         states = checkpoint.get("optimizer_states", [])
         for number, optimizer in enumerate(self.optimizers[: len(states)]):
-            states[number] = states[number] or super().optimizer_state(optimizer)
+            if not states[number] or WITHOUT_MOMENTS in states[number]:
+                states[number] = with_changes(states[number], super().optimizer_state(optimizer))
         super().save_checkpoint(checkpoint, filepath, storage_options)
 
     def load_file(self, path: str, weights_only: bool | None) -> Any:

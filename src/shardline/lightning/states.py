@@ -24,6 +24,7 @@ from torchmetrics import Metric
 from shardline import InvalidInputError, PerRank, Pinned, State, UnavailableError
 from shardline.lightning.batches import ORDER, common_order, on_another_world_size
 from shardline.lightning.keys import KEYS, Keys
+from shardline.lightning.optimizer_states import read_state, with_changes
 from shardline.torch import Checkpointer, modules
 from shardline.torch.copies import Copies
 from shardline.torch.modules import parameter_names, unwrapped_state
@@ -186,6 +187,15 @@ class Step:
         self._restore_with(fill)
         return weights.entries
 
+    def optimizer_state(self, number: int, changes: dict[str, Any]) -> dict[str, Any]:
+        """Return it whole, as a file has it. A rank may call this by itself."""
+
+        def read(pinned: Pinned) -> dict[str, Any]:
+            self._require_same(pinned.step)
+            return with_changes(changes, read_state(pinned, f"optimizers.{number}"))
+
+        return self.ckpt.read_alone(read, "held" if self.is_held else self.number)
+
     def fill_optimizers(self, module: torch.nn.Module, optimizers: dict[int, Any]) -> None:
         """Their states go by the names of the module's parameters, which must not be filled a second time."""
         state = {f"optimizers.{number}": each for number, each in optimizers.items()}
@@ -242,6 +252,9 @@ class Step:
             step = self.ckpt.peek_with(read, self.number)
         else:
             step = self.ckpt.restore_with(read, "held" if self.is_held else self.number)
+        self._require_same(step)
+        return filled[-1]
+
+    def _require_same(self, step: int | None) -> None:
         if step != self.number:
             raise UnavailableError(f"Step {self.number} was lost or replaced while the job resumed. Start it again.")
-        return filled[-1]

@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Mapping
+from functools import partial
 from typing import Any
 
 import torch
@@ -11,9 +12,11 @@ from torch.distributed.tensor import DTensor
 
 from shardline.lightning.finetuning import add_thawed_groups, may_thaw, optimized, thaw
 from shardline.lightning.keys import with_keys
+from shardline.lightning.optimizer_states import WITHOUT_MOMENTS, ShownState
 from shardline.lightning.run import TABLE
 from shardline.lightning.saving import SavesToShardline
 from shardline.lightning.states import Step, key_of_weights
+from shardline.torch.uncasting import load_state_dict_uncast
 
 
 class ShardlineStrategy(SavesToShardline, ModelParallelStrategy):
@@ -89,6 +92,9 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
         checkpoint, module = step.rest(), self.lightning_module
         weights, key = step.weights(module), key_of_weights(checkpoint)
         self._loading, self._keys = step if self.is_fitting else None, step.keys.present(module, weights)
+        for number, changes in enumerate(states := checkpoint.get("optimizer_states", [])):
+            if not changes or WITHOUT_MOMENTS in changes:
+                states[number] = ShownState(partial(step.optimizer_state, number, changes), is_changed=bool(changes))
         if key != "state_dict":
             checkpoint[key] = weights
         elif TABLE in checkpoint:
@@ -111,15 +117,18 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
             super().load_model_state_dict(checkpoint | {"state_dict": weights}, strict)
 
     def load_optimizer_state_dict(self, checkpoint: dict[str, Any]) -> None:
-        """An empty state stands for the one in the store. A file has whole ones, and a hook may have put one in."""
+        """The optimizers are filled from the store, unless a file or a hook has given them whole states."""
         module, step, self._loading = self.lightning_module, self._loading, None
         if may_thaw(module.trainer):
             thaw(module, optimized(module.trainer) - self._optimized_at_first)
         pairs = list(zip(self.optimizers, checkpoint["optimizer_states"], strict=False))
-        if step and not all(state for _, state in pairs):
-            step.fill_optimizers(module, {number: each for number, (each, state) in enumerate(pairs) if not state})
-            for optimizer, state in pairs:
-                if state:
-                    optimizer.load_state_dict(state)
-        else:
+        if not step:
             super().load_optimizer_state_dict(checkpoint)
+            return
+        # Every rank makes this restore, whatever the hooks have done to a state on each.
+        in_store = {at: each for at, (each, state) in enumerate(pairs) if isinstance(state, ShownState) or not state}
+        if in_store:
+            step.fill_optimizers(module, in_store)
+        for optimizer, state in pairs:
+            if (state.is_changed or state.changed_keys()) if isinstance(state, ShownState) else state:
+                load_state_dict_uncast(optimizer, {**state}, lambda _: None)
