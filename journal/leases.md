@@ -24,7 +24,7 @@ So the leader keeps them in both places. In the record they are the pins of one 
 
 ## What stays a limit
 
-**A reader that can neither write nor reach the job** changes nothing that the job can see. The job's history is the same with and without it, so any rule that spared its step would spare every step for ever. The same holds if the only leader that knew of a lease dies while the storage is full, until the reader has told the next. It also holds for the first 2 s of a job that starts during the restore, since the reader learns of that job only at its next look at the record. An independent tester lost the step in 6 of 20 timings with `keep_last=1` and a commit within those seconds. Every new leader would have to put off its deletions by a timer, and a longer pause of the reader would still beat that.
+**A reader that can neither write nor reach the job** changes nothing that the job can see. The job's history is the same with and without it, so any rule that spared its step would spare every step for ever. A new leader or job [waits 6 s for readers](bugs/retention-takes-a-reader-s-step.md) before it deletes a listed step, so the same holds for one that is paused or cut off for all of that time. And `rm` on a run with no leader has nobody to ask.
 
 **A reader that is silent for ten minutes** looks just like a dead one. If its pin never expired, every killed reader would keep a checkpoint for good.
 

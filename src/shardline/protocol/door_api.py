@@ -55,7 +55,7 @@ class Lease(Message):
     """
 
     reader: Annotated[int, msgspec.Meta(ge=0)]
-    """A new leader passes 0, and is told all that is leased."""
+    """Another coordinator passes 0, and is told all that the leader keeps."""
     number: int
     """It rises with each request, so that one which was delayed undoes no later one."""
     serials: Annotated[list[int], msgspec.Meta(max_length=LEASED_MAX)]

@@ -6,12 +6,15 @@ import pytest
 
 from shardline.coordinator.records import rules
 from shardline.coordinator.run.leases import LESSEES, Leases
-from shardline.errors import PinExpiredError
+from shardline.errors import PinExpiredError, RefusedError
+from shardline.format.records import SaveId
 from shardline.limits import PIN_SECONDS
 from shardline.protocol.door_api import Leased
+from shardline.protocol.messages import Done
+from shardline.protocol.operator_api import Remove
 from simulation.programs import Action
-from simulation.serverless.cluster import FAR_HOSTS, READ_ONLY_HOST
-from simulation.serverless.story import tell
+from simulation.serverless.cluster import FAR_HOSTS, NEAR_DESK, READ_ONLY_HOST
+from simulation.serverless.story import RUN, tell
 
 JOB_HOSTS = ["host0", "host1"]
 
@@ -21,7 +24,7 @@ def start_job(story, first_pause=40, later=4):
     return story.job(*actions, Action("save", 9999), ranks=2, hosts=JOB_HOSTS, keep_last=1)
 
 
-async def read_slowly(story, host, spares_the_agent=False):
+async def read_slowly(story, host, spares_the_agent=False, restore=None):
     """Return the reader and its processes, which are paused at their first read of the step's files."""
 
     def pause_at_the_first_read(process, verb, name):
@@ -32,7 +35,7 @@ async def read_slowly(story, host, spares_the_agent=False):
 
     paused = []
     story.cluster.storage_taps.append(pause_at_the_first_read)
-    reader = story.job(Action("restore"), hosts=[host], read_only=True, timeout=3600)
+    reader = story.job(restore or Action("restore"), hosts=[host], read_only=True, timeout=3600)
     await story.until(lambda: paused, 60, "the first read")
     return reader, paused
 
@@ -108,6 +111,77 @@ def test_a_job_that_starts_during_the_restore_is_told_of_it():
         story.job(Action("restore"), *[Action("save", 10)] * 4, hosts=["host0"], keep_last=1)
         await story.until(lambda: story.steps() == [5], 100, "the last commit")
         assert await wake(story, reader, workers) == [1]
+
+    tell(script)
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "the job ends", "a far reader writes", "a verb writes"])
+@pytest.mark.parametrize("delay", [0, 0.5, 1, 1.5])
+def test_it_is_spared_though_that_job_commits_at_once(delay, meanwhile):
+    async def script(story):
+        await story.commit(hosts=["host0"], keep_last=1)
+        await asyncio.sleep(100)
+        reader, workers = await read_slowly(story, READ_ONLY_HOST, spares_the_agent=True)
+        await asyncio.sleep(delay)
+        later = [] if meanwhile == "the job ends" else [Action("save", 9999)]
+        story.job(Action("restore"), Action("save"), *later, hosts=["host0"], keep_last=1)
+        await story.until(lambda: story.steps() == [2], 10, "the commit")
+        if meanwhile == "a far reader writes":
+            await story.finish(story.job(Action("restore"), hosts=["host1"], read_only=True))
+        elif meanwhile == "a verb writes":
+            await story.operator.run(lambda router: router.sweep(RUN), NEAR_DESK)
+        await asyncio.sleep(100)
+        assert count_saves(story) == 2
+        assert await wake(story, reader, workers) == [1] and not reader.errors
+        await story.until(lambda: count_saves(story) == 1, 10, "the deletion")
+
+    tell(script)
+
+
+def test_with_no_reader_the_room_comes_back_within_seconds_though_the_job_has_ended():
+    async def script(story):
+        for _ in range(2):
+            await asyncio.sleep(100)
+            await story.finish(story.job(Action("restore"), Action("save"), hosts=["host0"], keep_last=1))
+        await story.until(lambda: count_saves(story) == 1, 7, "the deletion")
+
+    tell(script)
+
+
+def test_it_is_spared_if_the_only_leader_that_knew_dies_on_full_storage():
+    async def script(story):
+        start_job(story, first_pause=9999)
+        await asyncio.sleep(20)
+        story.cluster.quota_objects = 1
+        reader, workers = await read_slowly(story, READ_ONLY_HOST, spares_the_agent=True)
+        for host in JOB_HOSTS:
+            story.cluster.power_off(host)
+        assert not leased_steps(story)
+        story.cluster.quota_objects = None
+        story.job(Action("save"), Action("save", 9999), hosts=["host2"], keep_last=1, first_step=1, overwrite=True)
+        await story.until(lambda: story.steps() == [2], 200, "the commit")
+        await asyncio.sleep(100)
+        assert await wake(story, reader, workers) == [1] and not reader.errors
+
+    tell(script, hosts=3)
+
+
+def test_rm_refuses_a_step_whose_lease_a_stuck_leader_has_only_in_memory():
+    async def script(story):
+        story.job(Action("save"), Action("save"), *[Action("snapshot", 5)] * 99, hosts=["host0"])
+        await asyncio.sleep(4)
+        story.cluster.cut_from_storage.append("host0")
+        await asyncio.sleep(60)
+        reader, workers = await read_slowly(story, READ_ONLY_HOST, True, Action("restore", step=1))
+        assert story.steps() == [1, 2] and not leased_steps(story)
+        remove = Remove(RUN, [story.entry.run.checkpoints[0].serial], False)
+        with pytest.raises(RefusedError, match="is being read"):
+            await story.operator.run(lambda router: router.call(remove, Done), NEAR_DESK)
+        assert await wake(story, reader, workers) == [1] and not reader.errors
+        await asyncio.sleep(10)
+        story.auditor.removals[SaveId(RUN, remove.serials[0])] += 1
+        await story.operator.run(lambda router: router.call(remove, Done), NEAR_DESK)
+        assert story.steps() == [2] and count_saves(story) == 1
 
     tell(script)
 

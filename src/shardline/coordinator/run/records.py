@@ -36,6 +36,8 @@ _Outcomes = dict[asyncio.Future[Any], tuple[object, Exception | None]]
 
 log = logging.getLogger(__name__)
 
+LOOK_SECONDS = 2.0
+"""Between a coordinator's looks at the records. They bring the others' changes sooner than its next write."""
 _REPEAT_SECONDS = 1.0
 _HUNG_SECONDS = 2 * PATIENCE_SECONDS
 """A mount that hangs raises nothing."""
