@@ -207,6 +207,7 @@ def test_a_step_that_has_come_back_outlasts_the_next_record_of_its_line(monkeypa
         mounts.cluster.network.cuts += [({"host0"}, {"host1"}), ({"host1"}, {"host0"})]
         await mounts.keep("host0", 1)
         await mounts.finish(mounts.job("host1", Action("restore"), *saves(3)))
+        await asyncio.sleep(6)  # a new leader deletes nothing until readers can have found it
         del mounts.stale["host1"]
         assert (await mounts.restore(1)).launch is old.launch
         with pytest.raises(RefusedError, match="missing or cut short"):  # the other line has deleted it

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from shardline.admin.client import remove_whole_run
 from shardline.coordinator.records import rules
 from shardline.coordinator.run.leases import LESSEES, Leases
 from shardline.errors import PinExpiredError, RefusedError
@@ -132,6 +133,9 @@ def test_it_is_spared_though_that_job_commits_at_once(delay, meanwhile):
             await story.operator.run(lambda router: router.sweep(RUN), NEAR_DESK)
         await asyncio.sleep(100)
         assert count_saves(story) == 2
+        if meanwhile == "the job ends":
+            with pytest.raises(RefusedError, match="being read"):
+                await story.operator.run(lambda router: remove_whole_run(router, RUN, True, 0), NEAR_DESK)
         assert await wake(story, reader, workers) == [1] and not reader.errors
         await story.until(lambda: count_saves(story) == 1, 10, "the deletion")
 

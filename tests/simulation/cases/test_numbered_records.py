@@ -287,7 +287,7 @@ def test_a_reader_that_may_not_write_gets_the_whole_step_or_an_error(is_manifest
         with among(story.cluster.storage_taps, cut_off):
             await story.until(lambda: story.cluster.cut_from_storage, 5, "a read")
         await story.commit(keep_last=1)
-        await asyncio.sleep(1)
+        await asyncio.sleep(6 + 1)  # a new leader waits that long for readers, and this one cannot find it
         story.cluster.cut_from_storage.clear()
         await overtaken.changed.until(lambda: overtaken.is_over, 30)
         assert "PinExpiredError" in overtaken.errors[0], overtaken.errors
