@@ -105,3 +105,15 @@ def test_a_host_whose_first_arenas_did_not_fit_stays_on_the_disk() -> None:
         assert not allowances.footing.is_in_memory
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("sizes", [(101, 100), (100, 101), (102, 100, 101)])
+def test_snapshots_of_unequal_size_that_wait_together_all_get_their_room(sizes: tuple[int, ...]) -> None:
+    async def run() -> None:
+        allowances, waiting = joined([250 * MIB])[0], list(sizes)
+        for _ in range(100):  # Each pass of the agent tries all that are not packed yet.
+            waiting = [each for each in waiting if not allowances.is_settled({0: each * MIB}, is_snapshot=True)]
+            await asyncio.sleep(0)
+        assert not waiting
+
+    asyncio.run(run())

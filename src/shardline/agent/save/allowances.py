@@ -114,7 +114,9 @@ class Allowances:
     def is_settled(self, sizes: Mapping[int, int], is_snapshot: bool) -> bool:
         """Hear what the ranks have staged. A snapshot must wait while dead jobs make room for a better footing."""
         for rank in self._writers() if is_snapshot or not self._measured_for[0] else ():  # A save may stage more.
-            rank.size = sizes.get(rank.member.rank, rank.size)
+            if (size := sizes.get(rank.member.rank)) is not None:
+                # If room were made for one snapshot and then settled for a smaller one, the first would begin anew.
+                rank.size = max(size, rank.size or 0) if self._making_room else size
         if not is_snapshot:
             return True
         if self._making_room:
