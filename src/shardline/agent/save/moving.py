@@ -75,9 +75,8 @@ class Mover:
         return use
 
     def is_newest_written(self) -> bool:
-        """Whether this host's newest whole snapshot is on the local disk, or cannot get there."""
-        newest = self._newest()
-        return not (self._disk.is_local and newest) or bool(newest.disk_copy) or newest.is_unwritable
+        """Whether this host's newest held and newest whole snapshots are on the local disk, or cannot get there."""
+        return all(each.disk_copy or each.is_unwritable for each in self._last_to_write())
 
     def act(self) -> None:
         """Call this before the workers hear a view's outcomes, so that a rank which waits for one then has an arena."""
@@ -102,12 +101,13 @@ class Mover:
             if _fill(decided, room):
                 wanted += self._make_room(decided, statuses, uploaded, wanted, footing)
         wanted += self._clear_memory([each for each in own if statuses[each.attempt].outcome], footing)
-        if is_leaving and not self.is_newest_written():  # nothing else may take the disk's time
-            wanted = [each for each in own if each is self._newest()]
+        last = self._last_to_write() if is_leaving else []
+        if unwritten := [each for each in last if not (each.disk_copy or each.is_unwritable)]:
+            wanted = [each for each in own if each is unwritten[0]]  # nothing else may take the disk's time
             for other in (each for each in (*own, *mirrors) if each.writing and each not in wanted):
                 other.stop_writing()
-        elif is_leaving and self._disk.is_local and (newest := self._newest()):
-            wanted += [each for each in mirrors if each.attempt == newest.attempt]
+        else:
+            wanted += [each for part in last for each in mirrors if each.attempt == part.attempt]
         for part in wanted:
             if self._disk.folder and not (part.disk_copy or part.writing or part.is_unwritable):
                 self._begin(part, self._disk.folder)
@@ -137,9 +137,11 @@ class Mover:
     async def close(self) -> None:
         await self._background.close()
 
-    def _newest(self) -> HostSaveState | None:
-        whole = [each for each in self._own.values() if each.status and not each.is_unusable]
-        return max(whole, key=_sequence_of, default=None)
+    def _last_to_write(self) -> list[HostSaveState]:
+        """What an ending job puts on the local disk, in order. All hosts have the held one, but maybe no later one."""
+        whole = sorted((each for each in self._own.values() if each.status and not each.is_unusable), key=_sequence_of)
+        held = [each for each in _sealed(whole) if each.status and each.status.outcome == "held"]
+        return list(dict.fromkeys([*held[-1:], *whole[-1:]])) if self._disk.is_local else []
 
     def _is_due_if_chosen(self, part: HostSaveState, footing: Footing) -> bool:
         return self._disk.is_local or (not part.is_mirror and footing.arenas < 2)

@@ -43,6 +43,8 @@ class SaveBarrier:
         """Whether it began under another leader or agent. An outage may then have used up its time."""
         self.stall_seconds = 0.0
         self.resumed: set[tuple[ResumePoint, ...]] = set()
+        self.last_restore = 0, 0
+        """As in `HostSave`."""
         self.trace_builder = TraceBuilder("save", attempt.step, world_size, now)
         self._all_sequences: set[int] = set()
         self._world_size = world_size
@@ -74,6 +76,7 @@ class SaveBarrier:
         self.has_latecomers |= save.latecomers > 0
         self.stall_seconds = max(self.stall_seconds, save.stall_seconds)
         self.resumed.update(save.resumed)
+        self.last_restore = max(self.last_restore, save.last_restore)
         self._previous.update(save.previous)
         if save.withdrawal:
             self._withdrawals.setdefault(save.withdrawal, told.ranks[0])

@@ -47,9 +47,11 @@ class Writing:
     def kept(self, snapshots: Sequence[LeaderSave], committed_sequence: int) -> list[LeaderSave]:
         """The newest that is complete on the disks stays until a later one is, so a kill at any moment leaves one.
 
-        A later one stays while it is written, and while the hosts that may have the rest of it have yet to call.
+        A later one stays while it is written, and while the hosts that may have the rest of it have yet to call. One
+        that the job may have gone back from goes once another is held, or a restart would resume what the job has left.
         """
-        kept = []
+        kept, held = [], [each for each in snapshots if each.outcome == "held"][-1:]
+        snapshots = [each for each in snapshots if not any(_goes_back_from(each, later) for later in held)]
         for each in (each for each in reversed(snapshots) if each.is_sound and each.sequence > committed_sequence):
             may_be_on_disk = each.barrier.disk_use & DiskUse.WRITTEN and not each.barrier.is_complete
             if each.is_on_disk or may_be_on_disk or each.attempt == self.attempt:
@@ -76,6 +78,12 @@ class Writing:
         due = (each for each, use in barrier.disk_uses.items() if use & (DiskUse.DUE | DiskUse.FAILED) == DiskUse.DUE)
         able = (each.agent for each in due if each not in barrier.failures and not membership.is_replaced(each.agent))
         return any(membership.silence(agent, now) < LOST_HOST_SECONDS for agent in able)
+
+
+def _goes_back_from(snapshot: LeaderSave, later: LeaderSave) -> bool:
+    """Whether the job has restored a lower step between the two. Nothing shows if it has only read that."""
+    restores, step = later.barrier.last_restore
+    return snapshot.attempt.restores < restores <= later.attempt.restores and step < snapshot.attempt.step
 
 
 def _is_complete_on_disk(snapshot: LeaderSave) -> bool:
