@@ -56,10 +56,12 @@ class DataLossError(ShardlineError):
 class StorageError(ShardlineError):
     """A store's folder or bucket is missing, full, read-only or unfit. Somebody must act before another try."""
 
-    def __init__(self, *args: object, is_of_the_mount: bool = False, is_full: bool = False) -> None:
+    def __init__(
+        self, *args: object, is_of_the_mount: bool = False, is_full: bool = False, is_absent: bool = False
+    ) -> None:
         super().__init__(*args)
-        self.is_full = is_full
-        self.is_of_the_mount = is_of_the_mount
+        self.is_full, self.is_absent = is_full, is_absent
+        self.is_of_the_mount = is_of_the_mount or is_absent
         """Whether this process finds the folder gone or read-only, as other hosts may not."""
 
 

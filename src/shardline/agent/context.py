@@ -104,13 +104,17 @@ def listen_for_peers(store: str, ports: str, preferred: Sequence[int] = ()) -> s
     first, _, last = ports.partition("-")
     if not (first.isdecimal() and (last or first).isdecimal()):
         raise InvalidInputError(f"{ports!r} is not a range of ports. Write it as 7200-7299, as 0 for any, or as off.")
-    is_routed = has_servers(store) and not os.environ.get(ADDRESS_VARIABLE)
-    host = _own_address_towards(parse_store(store)) if is_routed else own_address()
+    host = address_for_peers(store)
     allowed = [port for port in preferred if not int(first) or int(first) <= port <= int(last or first)]
     for port in *allowed, *range(int(first), int(last or first)):
         with contextlib.suppress(UnavailableError):
             return listen(f"{host}:{port}")
     return listen(f"{host}:{last or first}")
+
+
+def address_for_peers(store: str) -> str:
+    is_routed = has_servers(store) and not os.environ.get(ADDRESS_VARIABLE)
+    return _own_address_towards(parse_store(store)) if is_routed else own_address()
 
 
 def _own_address_towards(addresses: list[str]) -> str:

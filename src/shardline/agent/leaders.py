@@ -221,5 +221,6 @@ def _party_of(launch: HostLaunch) -> Party:
         takes_snapshots=bool(view and (view.snapshots or view.snapshot_commit)),
         is_hindered=bool(view and view.hindrance),
         new_address=split_named(launch.context.peer_address)[1] if launch.saves.keeper.found else "",
+        has_seen_the_run=launch.run_has_checkpoints,
         store_id="" if launch.workers else launch.saves.keeper.found_store_id,
     )

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import msgspec
 
-from shardline.agent.context import listen_for_peers
+from shardline.agent.context import address_for_peers, listen_for_peers
 from shardline.agent.key_loans import KeyLoans
 from shardline.agent.save import freeing
 from shardline.agent.save.folder import HostFolder
@@ -25,15 +25,15 @@ from shardline.agent.server import Agent, claim_host
 from shardline.copying.archive import Archive
 from shardline.daemon.serving import LogFormat, begin_logging, run_server
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
-from shardline.hosting.network import LOOPBACK
+from shardline.hosting.network import LOOPBACK, is_outdated
 from shardline.hosting.offices import Offices
 from shardline.objects.address import has_servers, is_folder
 from shardline.objects.interface import Objects
 from shardline.objects.opening import open_objects
 from shardline.protocol.agent_api import ArchiveSettings
-from shardline.rpc.config import check_store
+from shardline.rpc.config import check_store, parse_address
 from shardline.rpc.host_address import folder_name, folder_test
-from shardline.rpc.host_token import host_token, take_access_variables
+from shardline.rpc.host_token import AGENT_TOKEN_VARIABLE, host_token, take_access_variables, token_of_folder_now
 from shardline.rpc.metrics import Metric
 from shardline.rpc.racks import named_rack
 from shardline.rpc.server import listen
@@ -42,6 +42,7 @@ from shardline.runtime.sizes import bytes_of
 from shardline.runtime.supervisor import END_IS_NEAR, name_for_the_roll
 
 _SHARED_MEMORY, _OFF = Path("/dev/shm"), Path("off")
+_LOOK_SECONDS = 2.0
 
 
 VARIABLES = {
@@ -122,15 +123,24 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     role.tell_of_commits(strays.note_commit)
     keep_buffers_within(role.left_for_buffers)
 
+    async def has_moved_from(address: str) -> bool:
+        return await asyncio.to_thread(is_outdated, parse_address(address)[0], lambda: address_for_peers(store))
+
+    if peer_ports != "off":
+        role.follow_address(lambda: listen_for_peers(store, peer_ports, former), has_moved_from)
+        if offices:
+            offices.is_outdated = has_moved_from
+
     async def run() -> None:
         asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, role.stop)
         asyncio.get_running_loop().add_signal_handler(END_IS_NEAR, role.expect_the_end)
         signal.pthread_sigmask(signal.SIG_SETMASK, ())  # the worker that has started it may block signals
-        if peer_ports != "off" and not peer_listener:
-            role.listen_later(lambda: listen_for_peers(store, peer_ports, former))
-        sweeping = asyncio.create_task(strays.keep_sweeping(role.names_in_folders))
+        chores = [asyncio.create_task(strays.keep_sweeping(role.names_in_folders))]
+        if stay and is_folder(store) and not os.environ.get(AGENT_TOKEN_VARIABLE):
+            chores.append(asyncio.create_task(_follow_the_folder(role, store, token)))
         await role.run(listener, settings.idle_seconds, stay)
-        sweeping.cancel()
+        for chore in chores:
+            chore.cancel()
 
     def describe() -> list[Metric]:
         return [*role.metrics(), *(offices.metrics() if offices else ())]
@@ -138,6 +148,18 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     run_server(run, settings.metrics, describe, waits_for_port=True)
     if role.is_out_of_time:
         raise UnavailableError("The agent has stopped before the saves and snapshots of its host were committed.")
+
+
+async def _follow_the_folder(role: Agent, store: str, first_token: str) -> None:
+    """A service may start before the store is mounted. The workers that have an earlier token keep their agent."""
+    tokens = {first_token}
+    while True:
+        await asyncio.sleep(_LOOK_SECONDS)
+        with contextlib.suppress(ShardlineError):
+            if (token := await asyncio.to_thread(token_of_folder_now, store)) and token not in tokens:
+                logging.info("Another folder is at %s now, and its workers are served too", store)
+                tokens.add(token)
+                role.serve_too(token)
 
 
 def _path(text: str | None) -> Path | None:

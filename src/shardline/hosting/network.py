@@ -1,13 +1,16 @@
 """The address at which the other hosts reach this one, where there are no servers to route towards."""
 
 import contextlib
+import errno
 import os
 import socket
+from collections.abc import Callable
 from pathlib import Path
 
 import psutil
 
-from shardline.errors import InvalidInputError
+from shardline.errors import InvalidInputError, ShardlineError
+from shardline.rpc.config import family_of
 
 ADDRESS_VARIABLE = "SHARDLINE_ADDRESS"
 LOOPBACK = "127.0.0.1"
@@ -26,6 +29,22 @@ def own_address() -> str:
     names = [*_default_routes(), *sorted(addresses)]
     found = [addresses[name][0] for name in names if name in addresses and name != "lo"]
     return min(found, key=_is_link_local, default=LOOPBACK)
+
+
+def is_outdated(address: str, choose: Callable[[], str]) -> bool:
+    """Whether to move from that address to the one that `choose` gives. One that still works is kept."""
+    with contextlib.suppress(ShardlineError, OSError):
+        return (address == LOOPBACK or _is_gone(address)) and choose() != address
+    return False
+
+
+def _is_gone(address: str) -> bool:
+    try:
+        with socket.socket(family_of(address), socket.SOCK_DGRAM) as probe:
+            probe.bind((address, 0))
+    except OSError as error:
+        return error.errno == errno.EADDRNOTAVAIL
+    return False
 
 
 def _is_link_local(address: str) -> bool:

@@ -52,6 +52,7 @@ class Folder:
         self._root = Path(address)
         self._buffers = Buffers(_PIECES_AT_ONCE, PIECE_BYTES_MAX + direct_io.PAGE_BYTES)
         self._was_a_store = False
+        self._runs_seen: set[str] = set()
 
     async def make(self) -> None:
         await self._do("make", self._make)
@@ -77,6 +78,8 @@ class Folder:
     async def get(self, name: str) -> bytes | None:
         data = await self._do("read", self._look, name, Path.read_bytes)
         self._was_a_store |= name == layout.MARKER and data is not None
+        if data is not None and name.startswith(f"{layout.records(run := name.partition('/')[0])}/"):
+            self._runs_seen.add(run)
         return data
 
     async def read(self, name: str, ranges: Sequence[tuple[int, int]], buffer: memoryview) -> list[memoryview] | None:
@@ -133,7 +136,7 @@ class Folder:
             return StorageError(f"{text} {remedy}", is_of_the_mount=is_read_only, is_full=remedy == _NO_ROOM)
         if isinstance(error, FileNotFoundError) and not os.path.isdir(self._root):
             text = f"The folder {self.address} does not exist. Check its path, and that it is mounted."
-            return StorageError(text, is_of_the_mount=True)
+            return StorageError(text, is_absent=True)
         return UnavailableError(text)
 
     def _make(self) -> None:
@@ -144,10 +147,19 @@ class Folder:
         """A lost mount leaves an empty folder, which must neither take a run's files nor deny that they exist."""
         if self._was_a_store and "/" in name and self._look(layout.MARKER, os.stat) is None:
             text = f"The folder {self.address} no longer holds a store. Check that it is mounted."
-            raise StorageError(text, is_of_the_mount=True)
+            raise StorageError(text, is_absent=True)
+
+    def _require_run(self, name: str) -> None:
+        """A file must not make the folder of a run that is away anew, or the run could not be moved back."""
+        run = name.partition("/")[0]
+        is_in_a_run = run in self._runs_seen and name.startswith((f"{layout.saves(run)}/", f"{layout.hosts(run)}/"))
+        if is_in_a_run and self._look(layout.records(run), os.stat) is None:
+            text = f"The folder {self.address} no longer has run {run!r}. Check that it was not moved or deleted."
+            raise StorageError(text, is_absent=True)
 
     def _open(self, file: "_Unfinished", name: str) -> None:
         self._require_mounted(name)
+        self._require_run(name)
         file.open()
 
     def _create(self, name: str, data: bytes) -> bool:

@@ -6,7 +6,7 @@ import math
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import TypeVar
 
-from shardline.errors import UnavailableError
+from shardline.errors import StorageError, UnavailableError
 from shardline.objects.interface import Fill, Listing, Objects
 from shardline.objects.mounts import Mount
 from shardline.runtime import clock
@@ -23,10 +23,11 @@ _QUIET_SECONDS = 60.0
 class Patient:
     """Repeats a call until `seconds` after its first failure. The pauses grow, and differ so that hosts spread out."""
 
-    def __init__(self, objects: Objects, seconds: float = PATIENCE_SECONDS) -> None:
+    def __init__(self, objects: Objects, seconds: float = PATIENCE_SECONDS, awaits_folder: bool = False) -> None:
+        """With `awaits_folder`, a folder that is away counts as a passing failure too."""
         self.address = objects.address
         self._objects = objects
-        self._seconds = seconds
+        self._seconds, self._awaits_folder = seconds, awaits_folder
         self._quiet_until = -math.inf
 
     async def make(self) -> None:
@@ -67,7 +68,9 @@ class Patient:
         while True:
             try:
                 return await call()
-            except UnavailableError as error:
+            except (UnavailableError, StorageError) as error:
+                if isinstance(error, StorageError) and not (self._awaits_folder and error.is_absent):
+                    raise
                 give_up = clock.now() + self._seconds if give_up is None else give_up
                 if clock.now() >= give_up:
                     raise

@@ -59,6 +59,17 @@ def host_token(store: str, is_agent: bool = False) -> str:
     key = _users_key()
     if is_agent:
         keep_key(key)
+    return _derive(key, access)
+
+
+def token_of_folder_now(store: str) -> str | None:
+    """What a worker would derive if it started now. That changes as the folder is mounted, or is made anew."""
+    with contextlib.suppress(OSError):
+        return _derive(_users_key(), _access_to(store))
+    return None
+
+
+def _derive(key: bytes, access: object) -> str:
     return job_token(hmac.digest(key, repr(access).encode(), "sha256").hex())
 
 
@@ -118,8 +129,12 @@ def _folder_access(folder: str) -> object:
     with contextlib.suppress(OSError):  # the agent meets the same error, and explains it
         if not os.path.isdir(folder):
             make_durable_directory(Path(folder))
-        return mount_of(folder).source, os.stat(folder).st_ino, os.access(folder, os.W_OK)
+        return _access_to(folder)
     return None
+
+
+def _access_to(folder: str) -> object:
+    return mount_of(folder).source, os.stat(folder).st_ino, os.access(folder, os.W_OK)
 
 
 def _variables(store: str, words: tuple[str, ...]) -> list[tuple[str, str]]:

@@ -3,7 +3,6 @@
 import asyncio
 
 import pytest
-from open_bugs import beside_a_control, demand
 
 from shardline.catalog.run_log import RunLog
 from shardline.coordinator.branches import without_ended
@@ -44,15 +43,7 @@ def test_a_save_that_was_uploaded_to_a_stand_in_does_not_commit(objects):
     tell(script)
 
 
-@pytest.mark.parametrize(
-    "pause",
-    [
-        60,
-        pytest.param(
-            15, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the dead agent knew the store")
-        ),
-    ],
-)
+@pytest.mark.parametrize("pause", [60, 15])
 def test_an_agent_that_restarts_beside_a_stand_in_commits_to_the_real_store(pause):
     async def script(story):
         job = story.job(Action("save"), Action("save", pause), hosts=["host0"])
@@ -72,6 +63,20 @@ def test_agents_keep_a_dead_job_s_snapshot_while_another_store_stands_in():
         await stand_in(story, ANOTHER_STORE, SNAPSHOT_KEPT_SECONDS + 120)
         await story.finish(new := story.job(Action("restore")), 90)
         assert story.restored(new) == [2]
+
+    tell(script)
+
+
+def test_a_run_that_is_away_costs_no_held_snapshot_and_ends_no_launch():
+    async def script(story):
+        job = story.job(Action("save"), Action("snapshot"), Action("save", 9999), ranks=2)
+        reader = story.job(Action("restore", 3), Action("restore", 15), read_only=True)
+        await asyncio.sleep(10)
+        await stand_in(story, {layout.MARKER: story.cluster.bucket.objects[layout.MARKER]}, 20)
+        await story.finish(reader)
+        job.kill()
+        await story.finish(new := story.job(Action("restore")), 90)
+        assert story.restored(reader) == [1, 1] and story.restored(new) == [2] and not job.errors
 
     tell(script)
 
@@ -96,7 +101,6 @@ def test_a_reader_of_a_place_with_other_files_is_refused_at_once():
     tell(script)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run that is absent from its store counts as deleted")
 def test_a_save_waits_for_a_run_that_is_being_put_back():
     async def script(story):
         job = story.job(Action("save"), Action("save", 10))
@@ -122,13 +126,13 @@ def test_a_branch_that_a_stand_in_lacks_keeps_its_step(objects):
     on_a_bucket(script)
 
 
-@beside_a_control("seconds", 0, 5, reason="An upload that finds no folder fails at once.")
+@pytest.mark.parametrize("seconds", [0, 5])
 def test_an_upload_waits_for_a_folder_that_is_briefly_away(monkeypatch, seconds):
     async def script(story):
         async def put_unless_away(*arguments, put=_Connection.put, **options):
             times.append(story.cluster.loop.now)
             if times[-1] < times[0] + seconds:
-                raise StorageError("The folder does not exist.", is_of_the_mount=True)
+                raise StorageError("The folder does not exist.", is_absent=True)
             return await put(*arguments, **options)
 
         times = []
@@ -136,6 +140,6 @@ def test_an_upload_waits_for_a_folder_that_is_briefly_away(monkeypatch, seconds)
         monkeypatch.setattr(_Connection, "put", put_unless_away)
         outcomes = await story.finish(story.job(Action("restore"), Action("save")), 90)
         assert times
-        demand(outcomes == ["committed"], f"the save has ended as {outcomes}")
+        assert outcomes == ["committed"]
 
     tell(script)

@@ -16,7 +16,7 @@ from shardline.tiers.stats import NodeStats
 class ObjectTier:
     def __init__(self, objects: Objects, reader: Reader | None = None) -> None:
         self.reader = reader or ObjectReader(objects)
-        self.for_saves = Patient(objects, RESCUE_PATIENCE_SECONDS)
+        self.for_saves = Patient(objects, RESCUE_PATIENCE_SECONDS, awaits_folder=True)
         """A restore repeats a read that has failed, but an error in a save fails the save. So that waits far longer."""
 
     def writer(
