@@ -5,7 +5,7 @@
 #
 # job.env has SHARDLINE_STORE, the bucket's variables or SHARDLINE_TOKEN, and a random SHARDLINE_AGENT_TOKEN.
 # To outlive a kill with no notice too, mount a folder of the node's own disk that belongs to the user in the agent's
-# container, and name it in SHARDLINE_LOCAL_DIR. Only a node's administrator can provide that. Give it no fsGroup.
+# container, and name it in SHARDLINE_LOCAL_DIR. Only a node's administrator can provide that.
 # Keep `shardline run` as the trainer's first process. The kernel drops SIGTERM for a first process that has no handler,
 # such as a shell or `deepspeed`, and the sidecar would then get no time. Without a sidecar, leave SHARDLINE_REQUIRE_SERVICE out.
 apiVersion: v1

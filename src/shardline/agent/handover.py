@@ -45,7 +45,8 @@ def hand_over(launch: HostLaunch, channels: list[Channel[api.Greeting]]) -> None
     archive = launch.archiver.settings if launch.archiver else None
     for worker, channel in zip(launch.present(), channels, strict=False):
         with contextlib.suppress(OSError):
-            adopt = api.Adopt(api.Hello(launch.id, worker.member, worker.clock_offset, archive, past), refusals)
+            hello = api.Hello(launch.id, worker.member, worker.clock_offset, archive, past, settings=worker.settings)
+            adopt = api.Adopt(hello, refusals)
             channel.send(adopt, SharedMemory(os.dup(worker.channel.fd)))
             refusals = []
         worker.channel.close()

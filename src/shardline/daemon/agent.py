@@ -22,6 +22,7 @@ from shardline.agent.save.room import Folders
 from shardline.agent.save.strays import Strays
 from shardline.agent.save.wear import WRITES_A_DAY
 from shardline.agent.server import Agent, claim_host
+from shardline.agent.terms import Terms
 from shardline.copying.archive import Archive
 from shardline.daemon.serving import LogFormat, begin_logging, run_server
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
@@ -33,6 +34,8 @@ from shardline.objects.opening import open_objects
 from shardline.protocol.agent_api import ArchiveSettings
 from shardline.rpc.config import check_store, parse_address
 from shardline.rpc.host_address import folder_name, folder_test
+from shardline.rpc.host_channel import LISTENER_VARIABLE
+from shardline.rpc.host_settings import settings_in
 from shardline.rpc.host_token import AGENT_TOKEN_VARIABLE, host_token, take_access_variables, token_of_folder_now
 from shardline.rpc.metrics import Metric
 from shardline.rpc.racks import named_rack
@@ -105,6 +108,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     strays = Strays(
         [each for each in (folders.local, folders.spill) if each], folder_test(store, token), folders.memory
     )
+    terms = _terms(settings, folders)
     listener, peer_listener = claim_host(store, host, token, is_service=stay), None
     former = former_ports(folders.of_this_host)  # the leader asks there before it gives a held snapshot up
     if peer_ports != "off":
@@ -118,7 +122,7 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     freeing.start()
     role = Agent(store, token, peer_listener, settings.warm, host, folders, offices, _open_archive)
     role.rack, role.key_loans, role.process = rack, key_loans, name_for_the_roll()
-    role.wear.writes_a_day = settings.disk_writes
+    role.terms, role.wear.writes_a_day = terms, settings.disk_writes
     role.limit_memory(budget, is_bucket)
     role.tell_of_commits(strays.note_commit)
     keep_buffers_within(role.left_for_buffers)
@@ -148,6 +152,14 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     run_server(run, settings.metrics, describe, waits_for_port=True)
     if role.is_out_of_time:
         raise UnavailableError("The agent has stopped before the saves and snapshots of its host were committed.")
+
+
+def _terms(settings: Settings, folders: Folders) -> Terms:
+    in_force = {variable: getattr(settings, name) for name, variable in VARIABLES.items()}
+    for name, folder in ("memory_dir", folders.memory), ("spill_dir", folders.spill):
+        in_force[VARIABLES[name]] = folder.path.parent if folder else _OFF
+    is_a_job_s = bool(os.environ.get(LISTENER_VARIABLE))
+    return Terms(settings_in({**os.environ, **in_force}), settings_in(os.environ) if is_a_job_s else None)
 
 
 async def _follow_the_folder(role: Agent, store: str, first_token: str) -> None:

@@ -60,8 +60,13 @@ def listen(address: str) -> socket.socket:
         raise UnavailableError(f"Cannot listen on {address}: {error.strerror}.") from error
 
 
-async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.socket], Awaitable[None]]) -> NoReturn:
-    """Until `serve_one` calls `admit`, its client has a short timeout, and a flood of newer clients evicts it."""
+async def accept_forever(
+    listener: socket.socket, serve_one: Callable[[socket.socket], Awaitable[None]], lasting: TaskScope | None = None
+) -> NoReturn:
+    """Until `serve_one` calls `admit`, its client has a short timeout, and a flood of newer clients evicts it.
+
+    The connections end with this call, unless they are given a `lasting` scope.
+    """
     unauthenticated_max = min(_UNAUTHENTICATED_MAX, resource.getrlimit(resource.RLIMIT_NOFILE)[0] // 2)
 
     async def serve_and_close(sock: socket.socket) -> None:
@@ -89,7 +94,7 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
             raise
 
     listener.setblocking(False)
-    connections, accepted = TaskScope(), 0
+    connections, accepted = lasting or TaskScope(), 0
     try:
         while True:
             try:
@@ -102,7 +107,8 @@ async def accept_forever(listener: socket.socket, serve_one: Callable[[socket.so
                 if (accepted := accepted + 1) % _ACCEPTS_PER_TURN == 0:
                     await asyncio.sleep(0)  # a flood of new clients must not starve the work already under way
     finally:
-        await connections.close()
+        if not lasting:
+            await connections.close()
 
 
 async def _accept(listener: socket.socket) -> socket.socket:

@@ -1,12 +1,15 @@
 """Racks and sick hosts on real processes. The simulator has the cases that take time."""
 
+import contextlib
 import os
 import signal
 
 import pytest
+from commands import serving
 from harness import Cluster, Job, eventually, on_every_rank
 
 from integration.admin.test_monitoring import scrape
+from integration.save.test_service_agent import until_it_has_the_host
 from integration.save.test_snapshots import crashing, snapshot
 from shardline import LaunchError
 
@@ -33,11 +36,11 @@ def test_a_rack_is_lost_whose_hosts_have_named_it_in_each_way(cluster: Cluster, 
     cluster.assert_restores("run", 5)
 
 
-def test_a_host_with_no_peer_ports_is_passed_over_and_named(cluster: Cluster, monkeypatch, caplog) -> None:
-    with monkeypatch.context() as patch:
-        patch.setenv("SHARDLINE_PEER_PORTS", "off")
-        cluster.join("other", 0, 1, "first", "host-1", read_only=True).close()
-    with cluster.launch("run", 3, hosts=3) as job:
+def test_a_host_with_no_peer_ports_is_passed_over_and_named(cluster: Cluster, caplog) -> None:
+    with contextlib.ExitStack() as stack:
+        agent = stack.enter_context(serving(cluster, "agent", "--host", cluster.host("host-1"), "--peer-ports", "off"))
+        until_it_has_the_host(cluster, agent, "host-1")
+        job = stack.enter_context(cluster.launch("run", 3, hosts=3))
         assert snapshot(job, 1, 2, 3, 4, 5) == {"held"}
         sentence = "Snapshots are held back, since host 'host-1' takes no mirrors."
         assert warnings(cluster) == [("slow_host", f"Run 'run': {sentence}")]
