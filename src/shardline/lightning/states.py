@@ -30,6 +30,8 @@ from shardline.torch.copies import Copies
 from shardline.torch.modules import parameter_names, unwrapped_state
 from shardline.torch.tensors import dtype_named
 
+_DATA_RANKS = "shardline_data_ranks"
+
 
 class _Weights(torch.nn.Module):
     """Has a module's parameters and wrappers, which decide the saved names, but saves and loads only `entries`."""
@@ -69,7 +71,7 @@ def state_of(checkpoint: dict[str, Any], module: torch.nn.Module, optimizers: li
         if added or (dropped and module.strict_loading):
             rest[key] = {} if dropped else {each: entries[each] for each in added}
             keys, entries = Keys(are_unhooked=True), own
-    rest[KEYS] = asdict(keys)
+    rest[KEYS], rest[_DATA_RANKS] = asdict(keys), _data_ranks_of(module)
     state: dict[str, Any] = {"model": _Weights(module, _with_rank_0_s_lists(module, entries)), "rest": (rest,)}
     if optimizers:
         state["optimizers"] = list(optimizers)
@@ -78,6 +80,11 @@ def state_of(checkpoint: dict[str, Any], module: torch.nn.Module, optimizers: li
     if ORDER in rest:
         state["order"] = PerRank(rest.pop(ORDER))
     return state
+
+
+def _data_ranks_of(module: Any) -> int:
+    """Among how many ranks the data is dealt out. Those of one tensor-parallel group read the same."""
+    return int(module.trainer.strategy.distributed_sampler_kwargs["num_replicas"])
 
 
 def _with_rank_0_s_lists(module: Any, entries: Any) -> Any:
@@ -149,15 +156,20 @@ class Step:
     keys: Keys = field(default_factory=Keys)
     """`rest` reads them."""
 
-    def rest(self) -> dict[str, Any]:
+    def rest(self, module: Any) -> dict[str, Any]:
         """Return Lightning's checkpoint without the weights and the optimizers."""
         state: dict[str, Any] = {"rest": ({},)}
         loaders, order = PerRank(None, merge=on_another_world_size), PerRank(None, merge=common_order)
 
         def fill(pinned: Pinned) -> None:
-            state.update({"loaders": loaders} if "loaders" in pinned.values else {})
-            state.update({"order": order} if "order" in pinned.values else {})
+            places = {name: each for name, each in (("loaders", loaders), ("order", order)) if name in pinned.values}
+            loaders.always_merge = order.always_merge = False
+            state.update(places)
             self.ckpt.fill(pinned, state)
+            now = _data_ranks_of(module)
+            if state["rest"][0].pop(_DATA_RANKS, now) != now and pinned.world_size == pinned.reader.world_size:
+                loaders.always_merge = order.always_merge = True  # On another mesh, the ranks have other roles.
+                self.ckpt.fill(pinned, places)
 
         self._restore_with(fill)
         (checkpoint,) = state["rest"]

@@ -37,7 +37,7 @@ class ShardlineStrategy(SavesToShardline, ModelParallelStrategy):
         return get_model_state_dict(self.model)
 
     def load_step(self, step: Step) -> dict[str, Any]:
-        checkpoint = step.rest()
+        checkpoint = step.rest(self.lightning_module)
         if self.is_fitting:
             add_thawed_groups(self.lightning_module, checkpoint)
         missing = step.fill_in_place(checkpoint, self.lightning_module, self.optimizers if self.is_fitting else [])
@@ -89,7 +89,7 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
         super().teardown()
 
     def load_step(self, step: Step) -> dict[str, Any]:
-        checkpoint, module = step.rest(), self.lightning_module
+        checkpoint = step.rest(module := self.lightning_module)
         weights, key = step.weights(module), key_of_weights(checkpoint)
         self._loading, self._keys = step if self.is_fitting else None, step.keys.present(module, weights)
         for number, changes in enumerate(states := checkpoint.get("optimizer_states", [])):
