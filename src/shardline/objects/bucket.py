@@ -42,7 +42,7 @@ P = ParamSpec("P")
 _threads = ThreadPool(256)
 
 _SILENCE = timedelta(seconds=20)
-_THROTTLED_SECONDS = 60.0
+_THROTTLED_SECONDS, _LOOK_SECONDS = 60.0, 1.0
 _PART_RETRIES: Any = {"max_retries": 12, "backoff": {"max_backoff": timedelta(seconds=4)}}
 _PARTS_AT_ONCE = 2
 """Of each object. A host writes ten objects side by side."""
@@ -62,6 +62,7 @@ _NO_KEY = re.compile("/latest/api/token|/computeMetadata/|/metadata/identity/")
 """With no credentials in the environment, obstore asks the cloud's machine for its own."""
 _REFUSED = re.compile("400:? Bad Request|404:? Not Found|405:? Method|501:? Not Implemented|redirect without LOCATION")
 _THROTTLED = re.compile("503 Service Unavailable|429 Too Many")
+_UPLOAD_IS_GONE = "<Code>NoSuchUpload"
 _TIMED_OUT = re.compile("TimedOut|timed out")
 _PASSING = re.compile(
     r"<Code>(RequestTimeout|IncompleteBody|OperationTimedOut|NoSuchUpload|InvalidPart<|InvalidBlockList"
@@ -127,6 +128,20 @@ class Bucket:
         return found == data
 
     async def put(self, name: str, sizes: Sequence[int], fill: Fill) -> None:
+        """The completion of a multipart upload may outlast its request, whose repeat then finds the upload gone."""
+        try:
+            await self._upload(name, sizes, fill)
+        except UnavailableError as error:
+            if not (_UPLOAD_IS_GONE in str(error.__cause__) and await self._size_of(name) == sum(sizes)):
+                raise
+
+    async def _size_of(self, name: str) -> int | None:
+        with self._asking("read"), _unless_absent():
+            first_byte = await _call(obstore.get, self._store, self._prefix + name, options={"range": (0, 1)})
+            return first_byte.meta["size"]
+        return None
+
+    async def _upload(self, name: str, sizes: Sequence[int], fill: Fill) -> None:
         """If this fails or is cancelled, the pieces fail, and obstore then aborts its multipart upload."""
         loop, turns, pieces = asyncio.get_running_loop(), asyncio.Semaphore(0), SimpleQueue[memoryview | None]()
 
@@ -136,8 +151,22 @@ class Bucket:
                 raise UnavailableError("The upload was broken off.")
             return piece
 
+        async def next_turn() -> None:
+            """An upload that began before any had ended has the longest bound. Those beside it may show a shorter."""
+            since = clock.now()
+            while is_blind and not (
+                self._pace.is_known and self._pace.bound(sizes[0]) < min(bound, clock.now() - since)
+            ):
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_LOOK_SECONDS):
+                        await turns.acquire()
+                        return
+            if is_blind:
+                raise UnavailableError(f"Cannot write to {self.address}: a request has got no answer.")
+            await turns.acquire()
+
         options: Any = {"use_multipart": len(sizes) > 1, "chunk_size": sizes[0], "max_concurrency": _PARTS_AT_ONCE}
-        bound, began = self._pace.bound(sizes[0]), clock.now()
+        bound, began, is_blind = self._pace.bound(sizes[0]), clock.now(), not self._pace.is_known
         call = _threads.submit(
             obstore.put, self._uploads(bound), self._prefix + name, map(next_piece, sizes), **options
         )
@@ -146,10 +175,12 @@ class Bucket:
         self._spares = weakref.ref(spares := self._spares() or Spares())
         try:
             for number, size in enumerate(sizes):
-                await turns.acquire()
+                await next_turn()
                 if sending.done():
                     break
                 pieces.put(await spares.filled(size, partial(fill, number), call.done))
+            if not sending.done():
+                await next_turn()
             with self._asking("write to"):
                 await sending
             self._pace.note(sizes[0], (clock.now() - began) / math.ceil(len(sizes) / _PARTS_AT_ONCE))

@@ -13,6 +13,10 @@ class Pace:
     def __init__(self) -> None:
         self._seconds_per_byte: float | None = None
 
+    @property
+    def is_known(self) -> bool:
+        return self._seconds_per_byte is not None
+
     def bound(self, size: int) -> float:
         """Before anything is known, a stream of 0.15 MB/s is given time."""
         usual = 1 / (150_000 * _SLACK) if self._seconds_per_byte is None else self._seconds_per_byte

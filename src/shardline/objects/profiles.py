@@ -23,7 +23,8 @@ _NAMES = ("AWS_DEFAULT_PROFILE", "AWS_PROFILE")
 _REGIONS = {"AWS_REGION", "AWS_DEFAULT_REGION"}
 _ENDPOINTS = {"AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"}
 _SOURCES = {"aws_access_key_id", "credential_process", "login_session", "role_arn", "sso_session", "sso_start_url"}
-_LOOK, _RENEWAL = timedelta(seconds=1), timedelta(minutes=5)
+_LOOK, _NEXT_TRY, _RENEWAL = timedelta(seconds=1), timedelta(seconds=10), timedelta(minutes=5)
+_NEVER = datetime.max.replace(tzinfo=UTC)
 _CHILD_SECONDS = 60
 
 
@@ -77,22 +78,28 @@ class ProfileCredentials:
         self._variables, self._lock = variables, threading.Lock()
         self._found: dict[str, Any] = {}
         self._changed_at: list[float] = []
-        self._renew_at: datetime | None = None
+        self._renew_at = self._expires_at = _NEVER
 
     def __call__(self) -> Any:
         with self._lock:
             changed_at = [os.path.getmtime(each) for each in _files(self._variables).values() if os.path.exists(each)]
-            if (
-                not self._found
-                or changed_at != self._changed_at
-                or (self._renew_at and datetime.now(UTC) > self._renew_at)
-            ):
-                self._found, self._changed_at = self._ask(), changed_at
-                self._renew_at = None
-                if expiry := self._found.pop("expiry"):
-                    left = (end := datetime.fromisoformat(expiry)) - datetime.now(UTC)
-                    self._renew_at = end - min(_RENEWAL, left / 2)
+            if not self._found or changed_at != self._changed_at:
+                self._renew()
+                self._changed_at = changed_at
+            elif datetime.now(UTC) > self._renew_at:
+                try:
+                    self._renew()
+                except OSError:  # The key in hand is good until it expires.
+                    if (now := datetime.now(UTC)) >= self._expires_at - _LOOK:
+                        raise
+                    self._renew_at = now + min(_NEXT_TRY, (self._expires_at - now) / 2)
             return self._found | {"expires_at": datetime.now(UTC) + _LOOK}
+
+    def _renew(self) -> None:
+        self._found, self._renew_at, self._expires_at = self._ask(), _NEVER, _NEVER
+        if expiry := self._found.pop("expiry"):
+            self._expires_at = datetime.fromisoformat(expiry)
+            self._renew_at = self._expires_at - min(_RENEWAL, (self._expires_at - datetime.now(UTC)) / 2)
 
     def _ask(self) -> dict[str, Any]:
         """A message may name another process's files, and no message may make us run a program."""

@@ -278,7 +278,12 @@ def test_a_server_that_is_down_may_come_back(bucket, proxy):
         run(bucket, lambda objects, _: find_store(objects), patience_seconds=0)
 
 
-def test_an_empty_mount_point_takes_no_bytes_and_denies_none(tmp_path):
+@pytest.fixture
+def short_wait_for_the_folder(monkeypatch):
+    monkeypatch.setattr("shardline.tiers.objects.tier.RESCUE_PATIENCE_SECONDS", 0.2)
+
+
+def test_an_empty_mount_point_takes_no_bytes_and_denies_none(tmp_path, short_wait_for_the_folder):
     async def script(objects, keeper):
         await make_store(objects)
         segment = await save(keeper, SMALL)
@@ -294,7 +299,7 @@ def test_an_empty_mount_point_takes_no_bytes_and_denies_none(tmp_path):
     run(str(point := tmp_path / "point"), script)
 
 
-def test_a_missing_folder_is_made_only_by_a_writer_and_not_made_again_in_mid_run(tmp_path):
+def test_a_missing_folder_is_made_only_by_a_writer_and_not_made_again_in_mid_run(tmp_path, short_wait_for_the_folder):
     async def script(objects, keeper):
         with pytest.raises(StorageError, match="does not exist"):
             await find_store(objects)
