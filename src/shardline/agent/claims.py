@@ -17,6 +17,8 @@ from shardline.runtime import clock
 from shardline.runtime.tasks import TaskScope
 
 _ASK_AGAIN_SECONDS = 600.0
+_REMOUNT_SECONDS = 30.0
+"""A service outlasts mounts. So it takes another store's parts this often, for as long as a look at the store takes."""
 
 
 class Caller(NamedTuple):
@@ -35,7 +37,8 @@ class Claims:
 
     def allow(self, owner: Owner, is_service: bool, is_of_this_host: bool) -> bool:
         """What lies in a folder of this host alone takes the room of its next job, whose agent must thus see to it."""
-        if self._offices.store_id not in ("", owner.store_id):
+        may_be_remounted = is_service and clock.now() - self._offices.store_seen_at > _REMOUNT_SECONDS
+        if self._offices.store_id not in ("", owner.store_id) and not may_be_remounted:
             return False
         callers = list(self._callers())
         self._has_been_called |= bool(callers)

@@ -65,6 +65,22 @@ def test_another_store_at_the_address_neither_deletes_nor_keeps_the_parts(has_th
     tell(script, has_local_disks=True)
 
 
+def test_another_store_s_parts_keep_no_agent_from_exiting(monkeypatch):
+    async def script(story):
+        job = story.job(SAVE, SNAPSHOT, FOR_GOOD, hosts=["host0"])
+        await story.until(lambda: story.cluster.host_folders.files("memory/*/part-*/description"), 20, "the files")
+        monkeypatch.setattr(Agent, "run", lambda agent, *_, run=Agent.run, **__: run(agent, None, 100, False))
+        job.kill()
+        story.cluster.kill("agent@host0")
+        story.cluster.bucket.objects = dict(ANOTHER_STORE)
+        process, _ = story.cluster.agent("host0")
+        story.cluster.told_to_stop.add(process)
+        await story.until(lambda: not process.is_alive, 150, "the exit")
+        assert story.cluster.host_folders.files("memory/*/part-*/description")
+
+    tell(script, keeps_files=True)
+
+
 @pytest.mark.parametrize("neighbour", ["a reader that may not write", "another run's job"])
 def test_a_neighbour_on_the_disk_leaves_the_parts_to_the_restart(agents_of_jobs, neighbour):
     async def script(story):
