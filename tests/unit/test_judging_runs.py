@@ -29,6 +29,7 @@ def judged(sight=None, now=200, failure=None, writer_epoch=1, **fields):
         ({"now": 1899}, ("silent", None, [])),
         ({"now": 1901}, ("silent", None, ["commits_overdue"])),
         ({"now": 1901, "has_ended": True, "unsaved": Unsaved(39, 30)}, ("silent", 29, ["commits_overdue"])),
+        ({"has_ended": True, "unsaved": Unsaved(39, 30)}, ("silent", 29, ["commits_overdue"])),
         ({"has_ended": True, "unsaved": Unsaved(39, 30, "A part is lost.")}, ("lost", 29, ["commits_failing"])),
         ({"has_ended": True, "failure": FAILURE}, ("lost", 2, ["commits_failing"])),
         ({"has_ended": True, "failure": FailedCommit(5, "", 50, 1, 0), "now": 9999}, ("stopped", 0, [])),

@@ -102,7 +102,8 @@ class Archiver:
 
     @property
     def trouble(self) -> str:
-        return self._view.trouble if self._view else ""
+        """That of the latest commit's copy."""
+        return self._view.trouble if self._view and not self._view.trouble.startswith(api.LACKS_EARLIER) else ""
 
     def keeps_the_launch(self, workers_left_at: float) -> bool:
         has_work = self.lacks_earlier or not self.is_settled

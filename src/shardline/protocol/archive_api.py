@@ -84,6 +84,10 @@ class ReportArchive(Message):
     """Why the archive has last begun to keep more than retention would, unless the job heard that as it started."""
 
 
+LACKS_EARLIER = "An earlier step is not archived."
+"""An archive's trouble begins with this if the latest commit is not affected."""
+
+
 class ReportEarlier(Message):
     """From the archivist, after each try at a kept or spared step. Answered by `Done`."""
 

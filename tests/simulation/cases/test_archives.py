@@ -346,6 +346,31 @@ def test_an_earlier_step_that_is_out_of_reach_does_not_bar_a_lower_one(monkeypat
     stories.tell(script, Shape(domains=3))
 
 
+def test_a_kept_step_that_the_archive_lacks_is_in_the_record_until_it_is_there(monkeypatch):
+    async def script(story):
+        async def trouble():
+            return "".join(each.cause for each in (await story.status()).warnings if each.code == "archive_failing")
+
+        archive = await with_older_tries(story, monkeypatch, [2], every=1)
+        story.job(*saves(20, 10), keep_last=99)
+        await asyncio.sleep(30)
+        for _ in range(40):  # copies of the latest step succeed meanwhile
+            assert "may lack a step" in await trouble()
+            await asyncio.sleep(1)
+        is_failing.clear()
+        await asyncio.sleep(30)
+        assert not await trouble() and (await archive.run()).kept_steps == [2]
+
+    async def copy_badly(archiver, target, terms, before, checkpoint, copy=Archiver._copy):
+        if terms.purpose == "earlier" and is_failing:
+            raise UnavailableError("A node that has a fragment is down.")
+        return await copy(archiver, target, terms, before, checkpoint)
+
+    is_failing = [True]
+    monkeypatch.setattr(Archiver, "_copy", copy_badly)
+    stories.tell(script, Shape(domains=3))
+
+
 def test_a_closing_host_waits_for_a_keep_that_its_view_does_not_show_yet(monkeypatch):
     async def script(story):
         archive = await with_older_tries(story, monkeypatch, [], every=3600)

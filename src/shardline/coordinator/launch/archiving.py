@@ -70,6 +70,9 @@ class Archiving:
         self._archivist = self._archived = self._settled = 0
         self._is_closing = self._is_refused = self._is_inherited = False
         self._earlier, self._earlier_trouble = 0, ""
+        recorded = ledger.record.archive_trouble
+        self._lack = recorded if recorded.startswith(api.LACKS_EARLIER) else ""
+        """The trouble of the earlier steps, until a whole pass over them has none."""
         self._doubt = ""
         self._is_asked = self._is_final = False
         self._occasion: object = None
@@ -140,6 +143,7 @@ class Archiving:
                 await self._take_report(request)
             case api.ReportEarlier():
                 self._require_archivist(request.agent)
+                await self._note_lack(request)
                 self._dealing, self._earlier_trouble, self._is_final = None, request.trouble, request.is_final
                 if request.finished == self._earlier:
                     self._earlier = 0
@@ -163,9 +167,8 @@ class Archiving:
         kept = set(run.kept_steps).difference(run.periodic_steps)
         spared = set(run.spared_steps) if self._is_awaited else None  # one rank may spare while another closes
         if self._latest and (occasion := (self._archived, kept, spared, self._is_asked)) != self._occasion:
-            has_work = (
-                run.kept_steps or run.spared_steps or self._is_asked or any(each.nans for each in run.checkpoints[-1:])
-            )
+            is_marked = run.kept_steps or run.spared_steps or any(each.nans for each in run.checkpoints[-1:])
+            has_work = is_marked or self._is_asked or self._lack
             self._occasion, self._earlier = occasion, clock.new_id() | 1 if has_work else 0
             self._earlier_trouble = ""
 
@@ -187,12 +190,8 @@ class Archiving:
 
     async def _take_report(self, report: api.ReportArchive) -> None:
         self._require_archivist(report.agent)
-        launch, self._doubt = self._ledger.launch, report.doubt
-        if abridge(report.trouble) != self._ledger.record.archive_trouble:
-            log.warning("Run %r: %s", launch.run, report.trouble or "The archive works again.")
-            await self._records.update(
-                launch.run, lambda run: rules.note_archive(run, launch.token, report.trouble), caller_repeats=True
-            )
+        self._doubt = report.doubt
+        await self._record(report.trouble or self._lack)
         if report.identity:
             self._dealing, self._is_refused = None, report.is_refusal
             if not report.trouble:
@@ -203,6 +202,20 @@ class Archiving:
             elif self._is_awaited:
                 # An outage settles a newer step too, or the launch would stay for two failures. A refusal is of one.
                 self._settled = report.identity if report.is_refusal else self._latest
+
+    async def _note_lack(self, report: api.ReportEarlier) -> None:
+        if report.trouble or report.finished:
+            self._lack = report.trouble and f"{api.LACKS_EARLIER} {report.trouble}"
+            if not (recorded := self._ledger.record.archive_trouble) or recorded.startswith(api.LACKS_EARLIER):
+                await self._record(self._lack)
+
+    async def _record(self, trouble: str) -> None:
+        """From the record, it reaches the ranks, `status` and the metrics."""
+        if abridge(trouble) != self._ledger.record.archive_trouble:
+            launch = self._ledger.launch
+            log.warning("Run %r: %s", launch.run, trouble or "The archive works again.")
+            note = partial(rules.note_archive, token=launch.token, trouble=trouble)
+            await self._records.update(launch.run, note, caller_repeats=True)
 
     def _note_archived(self, identity: int) -> None:
         figures, run = self._ledger.figures, self._ledger.run

@@ -13,7 +13,7 @@ def archive_trouble(run: Run) -> str:
 def warnings(runs: Mapping[str, Run]) -> Iterator[Problem]:
     for name, run in sorted(runs.items()):
         if trouble := archive_trouble(run):
-            remedy = "Mend the archive. If the job has ended, `shardline copy` archives its last commit."
+            remedy = "Mend the archive. If the job has ended, `shardline copy` archives the step that it lacks."
             yield Problem("archive_failing", f"Run {name!r}: {trouble}", remedy)
         if steps := ", ".join(str(each.step) for each in run.arrivals):
             yield Problem(
