@@ -15,7 +15,7 @@ def test_a_spare_is_owed_to_the_archive_once_a_rank_is_closing() -> None:
 
     run = Run("run", checkpoints=[Checkpoint(1, 1, 1, 1, 1, (), original=7)], writer_epoch=1)
     membership = Mock(departed=set(), silence=Mock(return_value=0))
-    archiving = Archiving(Mock(run=run, record=Mock(epoch=1)), membership, Mock(), Mock())
+    archiving = Archiving(Mock(run=run, record=Mock(epoch=1, archive_trouble="")), membership, Mock(), Mock())
     for is_closing in (False, True):
         run.spared_steps = []
         assert not is_owed(is_closing)
