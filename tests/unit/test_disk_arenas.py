@@ -12,9 +12,14 @@ import pytest
 
 from shardline import DeviceArray, Shard
 from shardline.adapter import LocatedState, Scalars, Sources, pack_plain
-from shardline.agent.save.sealed import CopyLostError, InFiles, require_digest
+from shardline.agent.save.sealed import CopyLostError, InFiles, SealedPart, require_digest
+from shardline.agent.save.state import HostSaveState, Staging
+from shardline.agent.save.upload import fingerprints
+from shardline.agent.save.warm_cache import WarmCache
 from shardline.errors import StagingError
+from shardline.format.segments import Segment
 from shardline.format.values import Unreadable
+from shardline.protocol.agent_api import Staged
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.worker.copy_thread import CopyThread
 from shardline.worker.save import fetching
@@ -125,3 +130,31 @@ def test_a_disk_that_fails_raises_no_signal(stager):
         asyncio.run(content.read(0, 4096))
     with pytest.raises(StagingError, match="SHARDLINE_SPILL_DIR has failed"):
         copy.arena.copy(copy.parts, math.inf)
+
+
+def test_an_arena_that_the_disk_cannot_give_raises_no_signal_in_the_agent(stager):
+    """A page beyond the end of a file faults as one on a bad sector does."""
+    copy = stager.plan({"w": np.ones(70_001)}, 1)
+    assert (samples := copy.make(math.inf)) is not None
+    staged = Staged(attempt := mock.Mock(), copy.layout, samples, 0, False, (), digest=copy.arena.digest)
+    staged.generation, (arena := Arena.of(copy.arena)).is_on_disk = copy.arena.generation, True
+    (part := HostSaveState(attempt)).add(0, Staging(None, staged, arena))
+    everything = np.ones(len(part.pack(None)), np.bool_)
+    assert asyncio.run(fingerprints(part, everything)) and not part.is_overwritten
+    copy.arena.begin_overwriting()
+    assert part.is_overwritten
+    os.ftruncate(arena.fd, 0)
+    assert not part.is_overwritten
+    with pytest.raises(CopyLostError, match="cannot be read"):
+        asyncio.run(fingerprints(part, everything))
+    with pytest.raises(CopyLostError, match="cut short"):
+        asyncio.run(require_digest(arena, staged.digest))
+
+
+def test_an_arena_on_the_disk_is_lent_to_no_reader_that_would_map_it(stager):
+    copy, cache, segment = stager.plan(state_of(1), 1), WarmCache(), Segment(1, 4096, 1, 1, seal=7)
+    assert copy.make(math.inf) is not None
+    part = SealedPart(mock.Mock(id=7, size=4096), InFiles.end_to_end(copy.arena, 4096), np.zeros(1, np.uint64))
+    cache.snapshots, out = lambda _: [part], memoryview(bytearray(4096))
+    assert cache.locate("run", segment, [0]) is None
+    assert asyncio.run(cache.read("run", segment, [0], out)) and out == copy.arena.view[:4096]

@@ -8,11 +8,11 @@ import asyncio
 import contextlib
 import errno
 import fcntl
-import math
 import os
 import shutil
 from collections.abc import Callable
-from typing import Any, TypeVar
+from functools import partial
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -20,6 +20,7 @@ import numpy as np
 from shardline import linux
 from shardline.agent.save import files, memory
 from shardline.agent.save.folder import HostFolder, PartFolder
+from shardline.agent.save.hanging import Calls
 from shardline.agent.save.sealed import TAKEN, CopyLostError, InMemory, OnDisk, SealedPart, unsealed_checksums
 from shardline.agent.save.wear import Wear
 from shardline.limits import BLOCK_BYTES, DISK_HUNG_SECONDS, MIB
@@ -50,28 +51,16 @@ class Disk:
         self.buffers = Buffers(_WRITES_AT_ONCE // 2, DISK_PIECE_BYTES, is_beside_workers=True)
         """For mirrors, on their way from a link to the disk."""
         self._unawaited: set[asyncio.Future[None]] = set()
-        self._overdue: asyncio.Future[Any] | None = None
-        self._last_ended = -math.inf
+        self._calls = Calls()
 
     @property
     def is_hung(self) -> bool:
-        return self._overdue is not None and not self._overdue.done()
+        return self._calls.is_hung
 
     async def call(self, job: Callable[..., T], *arguments: object) -> T:
         """While an earlier call hangs, this fails at once, so that snapshots go on without the disk."""
-        if not self.is_hung:
-            future = asyncio.get_running_loop().run_in_executor(_threads, job, *arguments)
-            future.add_done_callback(self._note_end)
-            began = clock.now()
-            try:
-                since = -math.inf
-                while since < (since := max(began, self._last_ended)):  # A disk that ends other calls is only slow.
-                    if (await asyncio.wait([future], timeout=since + DISK_HUNG_SECONDS - clock.now()))[0]:
-                        return future.result()
-                self._overdue = future
-            finally:
-                del future  # It holds its error, whose traceback holds this frame. That cycle would keep the arenas.
-        raise OSError(errno.EIO, f"The disk has not answered for {DISK_HUNG_SECONDS:g} s")
+        begin = partial(asyncio.get_running_loop().run_in_executor, _threads, job, *arguments)
+        return await self._calls.make(begin, DISK_HUNG_SECONDS)
 
     def begin(self, job: Callable[[], None]) -> None:
         """Only `close` waits for it."""
@@ -95,10 +84,6 @@ class Disk:
     async def close(self) -> None:
         if self._unawaited:
             await asyncio.wait(self._unawaited, timeout=DISK_HUNG_SECONDS)
-
-    def _note_end(self, future: asyncio.Future[Any]) -> None:
-        self._last_ended = clock.now()
-        future.exception()  # Its caller may have gone, and asyncio would log the error.
 
 
 class DiskCopy:

@@ -9,13 +9,14 @@ import mmap
 import os
 from bisect import bisect_right
 from collections.abc import Awaitable, Callable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import groupby
-from typing import Self
+from typing import Self, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
+from shardline.agent.save.hanging import Calls
 from shardline.errors import DataLossError
 from shardline.format.segments import Scattered, checksum_blocks, spans_of
 from shardline.limits import BLOCK_BYTES, KIB, SECTION_BYTES
@@ -28,8 +29,10 @@ from shardline.protocol.peer_api import Seal
 from shardline.rpc.host_channel import Arena, SharedMemory
 from shardline.runtime.buffers import for_a_disk
 from shardline.runtime.memory import lanes
-from shardline.runtime.tasks import in_thread, maybe_in_thread, run_all
+from shardline.runtime.tasks import maybe_in_thread, run_all
 from shardline.runtime.threads import ThreadPool
+
+T = TypeVar("T")
 
 TAKEN = "A worker has written to the arena of this snapshot."
 _CUT_SHORT = "Its copy on the host's disk is cut short."
@@ -65,7 +68,7 @@ class InMemory:
 
     @property
     def is_overwritten(self) -> bool:
-        return [each.generation for each in self.arenas] != self.generations
+        return len(self.arenas) != len(self.generations) or any(map(is_overwritten, self.arenas, self.generations))
 
     def spans(self, address: int, size: int) -> Ints:
         numbers, offsets, sizes = self._places(address, size).T
@@ -121,7 +124,7 @@ class InFiles(InMemory):
             for start in range(address, address + size, _FETCHED_BYTES):
                 self.copy_to(scratch, start, min(_FETCHED_BYTES, address + size - start))
 
-        await in_thread(fetch)
+        await read_aside(fetch)
         return await super().read(address, size)
 
     def copy_to(self, buffer: memoryview, address: int, size: int) -> None:
@@ -171,7 +174,7 @@ class OnDisk:
             return buffer[head : head + size]
 
         try:
-            data = await asyncio.get_running_loop().run_in_executor(_readers, read_runs)
+            data = await read_aside(read_runs)
         except OSError as error:
             raise CopyLostError(f"Its copy on the host's disk cannot be read: {error.strerror}.") from None
         if len(data) < size:
@@ -243,6 +246,8 @@ class SealedPart:
     content: InMemory | OnDisk | Lost
     checksums: NDArray[np.uint64] | None = None
     """One for each block. A save has none, since it is uploaded at once, and the upload makes them in the same pass."""
+    reads_for_restores: Calls = field(default_factory=Calls)
+    """Those from a disk."""
 
     async def read(self, address: int, size: int) -> Scattered:
         """A part may be moved to disk between two calls."""
@@ -286,6 +291,17 @@ class SealedPart:
         return await self.checksum(address, min(SECTION_BYTES, self.seal.size - address))
 
 
+async def read_aside(job: Callable[[], T]) -> T:
+    """Run a job that reads a disk. It must write only to memory of its own, since cancelling leaves it behind."""
+    return await asyncio.get_running_loop().run_in_executor(_readers, job)
+
+
+def is_overwritten(arena: Arena, generation: int) -> bool:
+    """For an arena on the disk this is False if only the disk could tell. The digest or the checksums then show it."""
+    found = arena.cached_generation() if arena.is_on_disk else arena.generation
+    return found not in (None, generation)
+
+
 def require_not_overwritten(part: SealedPart) -> None:
     if part.content.is_overwritten:
         raise CopyLostError(TAKEN)
@@ -299,8 +315,8 @@ async def require_digest(arena: Arena, digest: int) -> None:
             found += hash_of(scratch[:size], start)
         return found
 
-    content = InFiles.end_to_end(arena, arena.capacity)
-    found = await in_thread(hash_all)
+    content = InFiles([arena], np.array([[0, 0, arena.capacity]], np.int64), [0])
+    found = await read_aside(hash_all)
     if found % 2**64 != digest:
         raise CopyLostError("Its arena on the host's disk is damaged.")
 

@@ -1,15 +1,17 @@
 """Finds the sealed parts in this host's memory for restores, and keeps each run's last save there after its commit."""
 
+import asyncio
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from functools import partial
 from itertools import chain, islice
 from typing import NamedTuple
 
-from shardline.agent.save.sealed import CopyLostError, InMemory, OnDisk, SealedPart
+from shardline.agent.save.sealed import CopyLostError, InMemory, Lost, OnDisk, SealedPart
 from shardline.errors import DataLossError
 from shardline.format.records import SaveId, SaveOutcome
 from shardline.format.segments import Blocks, Scattered, Segment, gather, runs_of
-from shardline.limits import BLOCK_BYTES
+from shardline.limits import BLOCK_BYTES, DISK_HUNG_SECONDS
 from shardline.protocol.coordinator_api import LaunchId
 from shardline.rpc.host_channel import Arena
 from shardline.runtime import clock
@@ -87,12 +89,12 @@ class WarmCache:
             return None
         content = part.content
         try:
-            if isinstance(content, OnDisk):
-                wanted = [_span_of(segment, adjacent) for adjacent, _ in runs_of(blocks)]
-                data = Scattered.of(await content.read_bytes(*_span_of(segment, blocks), wanted))
+            reading = partial(_read, content, segment, blocks)
+            if type(content) is InMemory:
+                data = await reading()
             else:
-                data = await content.read(*_span_of(segment, blocks))
-        except CopyLostError:
+                data = await part.reads_for_restores.make(lambda: asyncio.ensure_future(reading()), DISK_HUNG_SECONDS)
+        except (CopyLostError, OSError):  # The reader goes on to another holder. A disk that hangs may answer again.
             return None
         due = checksums if must_verify else None
         is_intact = await maybe_in_thread(len(out), gather, segment, data.spans, blocks, out, due)
@@ -103,8 +105,8 @@ class WarmCache:
         return checksums
 
     def locate(self, run: str, segment: Segment, blocks: Blocks) -> InPlace | None:
-        """Say where the blocks lie, unless they are so scattered that gathering them costs less."""
-        if (part := self.find(run, segment)) is None or not isinstance(content := part.content, InMemory):
+        """Say where the blocks lie, unless they are on a disk, or so scattered that gathering them costs less."""
+        if (part := self.find(run, segment)) is None or type(content := part.content) is not InMemory:
             return None
         places, most = list[tuple[Arena, int, int]](), 1 + segment.plain_size(blocks) // _PLACE_BYTES_MIN
         for adjacent, _ in runs_of(blocks):
@@ -134,6 +136,13 @@ class WarmCache:
             return clock.now() - kept.launch_ended_at > seconds_after_launch or available_bytes() < 2 * size
 
         self._kept = {save: kept for save, kept in self._kept.items() if kept.is_unchanged and not is_spent(kept)}
+
+
+async def _read(content: InMemory | OnDisk | Lost, segment: Segment, blocks: Blocks) -> Scattered:
+    if isinstance(content, OnDisk):
+        wanted = [_span_of(segment, adjacent) for adjacent, _ in runs_of(blocks)]
+        return Scattered.of(await content.read_bytes(*_span_of(segment, blocks), wanted))
+    return await content.read(*_span_of(segment, blocks))
 
 
 def _span_of(segment: Segment, blocks: Blocks) -> tuple[int, int]:
