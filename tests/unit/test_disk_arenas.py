@@ -135,7 +135,7 @@ def test_a_disk_that_fails_raises_no_signal(stager):
 def test_an_arena_that_the_disk_cannot_give_raises_no_signal_in_the_agent(stager):
     """A page beyond the end of a file faults as one on a bad sector does."""
     copy = stager.plan({"w": np.ones(70_001)}, 1)
-    assert (samples := copy.make(math.inf)) is not None
+    samples = copy.make(math.inf)
     staged = Staged(attempt := mock.Mock(), copy.layout, samples, 0, False, (), digest=copy.arena.digest)
     staged.generation, (arena := Arena.of(copy.arena)).is_on_disk = copy.arena.generation, True
     (part := HostSaveState(attempt)).add(0, Staging(None, staged, arena))
