@@ -119,6 +119,7 @@ A process can die between telling one host and telling the next. Whatever it alo
 - [Ranks heard different outcomes of one snapshot](ranks-hear-different-outcomes.md)
 - [A restore waited for a commit that nobody had asked for](a-restore-asked-only-for-the-first-snapshot-that-it-saw.md)
 - [A restore's last round went back behind a held snapshot](a-last-round-goes-back-behind-its-snapshot.md)
+- [A new agent deleted its predecessor's copy on the disk](a-new-agent-deletes-the-copy-on-the-disk.md)
 
 ### A request came late or twice, or a check was out of date
 
@@ -163,6 +164,7 @@ A record must stay small, and yet must not forget a reader that lives. A worker 
 - [A job that had closed its Checkpointer still held up `rm --all`](closed-job-holds-up-rm.md)
 - [`rm --all` removed a run while its held snapshot was being read](rm-all-under-a-reader-of-a-snapshot.md)
 - [After `dcp.load`, a process could not remove its run](a-load-holds-up-its-own-removal.md)
+- [Retention took the step under a reader that cannot write](retention-takes-a-reader-s-step.md)
 
 ## Snapshots
 
@@ -241,6 +243,8 @@ The last snapshot is released on the strength of the next, so that one must real
 - [Snapshots that one rank had left out got all later ones skipped](left-out-snapshots-take-all-arenas.md)
 - [Two commits took two arenas, and snapshots were skipped](closed-commit-keeps-its-arena.md)
 - [One mirror hides another's failure](one-mirror-hides-another-s-failure.md)
+- [At a notice, the hosts wrote different snapshots](hosts-write-different-snapshots-at-a-notice.md)
+- [Two snapshots of unequal size spun the agent](two-snapshots-of-unequal-size-spin-the-agent.md)
 
 ### The store tried to know whether a restore had returned
 
@@ -296,6 +300,7 @@ Most of these came from [sparing an old job's snapshots behind a fence](../fence
 - [A dead job's snapshot commits behind its restart](snapshot-commits-behind-a-restart.md)
 - [A rescue of an earlier snapshot committed after the restart held its own](an-earlier-rescue-commits-behind-a-held-snapshot.md)
 - [A snapshot was called staged after a restart had passed it over](a-snapshot-is-promised-after-a-restart-has-passed-it-over.md)
+- [The disks kept a snapshot that the job had gone back from](the-disks-keep-what-the-job-has-left.md)
 
 ### A rollback was inferred from counts
 
@@ -387,6 +392,9 @@ A passing shortage became lost data, one bad file became a dead node, and a thro
 - [One host's lost mount blocked every restart](a-lost-mount-blocked-every-restart.md)
 - [Repair avoided a new disk that had yet to take the term](repair-avoids-a-new-disk.md)
 - [A refused creation kept resetting the read that followed it](a-refused-creation-resets-its-own-read.md)
+- [One bad sector killed the agent, and then each successor](a-bad-sector-kills-each-agent.md)
+- [A bucket that completes uploads slowly fails every save](a-slow-completion-fails-every-save.md)
+- [One failed renewal of a key fails a commit](one-failed-renewal-fails-a-save.md)
 
 ### No checksum covered the step between two checks
 
@@ -415,6 +423,8 @@ An empty mount point looks like a new store or a deleted run, and a deleted stor
 - [A restarted agent made the archive anew in its bare mount point](an-archive-is-made-in-its-mount-point.md)
 - [A lost mount freed the step that a branch starts from](a-lost-mount-frees-a-branchs-step.md)
 - [A dead job's agents take ten minutes to stop once its store is deleted](sigterm-waits-for-a-dead-jobs-deleted-store.md)
+- [A service agent that starts before the mount serves no job](a-service-agent-starts-before-the-mount.md)
+- [A run's folder that is away for a moment ends the job](an-absent-folder-ends-the-job.md)
 
 ### A reader could not reach the job's coordinator
 
@@ -430,6 +440,7 @@ In a folder or a bucket such a reader runs a coordinator of its own, which sees 
 - [A reader on full storage was forgotten after its agent's death](a-lone-reader-is-forgotten.md)
 - [Beside a lost job, a reader waited at every restore](a-reader-waited-at-every-restore.md)
 - [A reader of `"held"` gets the last commit in a passing fault](a-reader-goes-back-in-a-passing-fault.md)
+- [A job stops saving when its machine's address changes](a-change-of-address-stops-the-job.md)
 
 ### The agent's rights were not the job's
 
@@ -445,6 +456,7 @@ An agent outlives its job and serves others, so its key, endpoint and access may
 - [`flush` without write access blamed the job's hosts](flush-takes-a-refusal-for-silence.md)
 - [An archive was written without the job's encryption and payer](archive-lacks-the-jobs-encryption.md)
 - [A hung job lent its expired key over a good one](an-expired-key-is-lent-over-a-good-one.md)
+- [A job's variables are ignored if an agent is still there](a-lingering-agent-ignores-the-jobs-variables.md)
 
 ### A wait had no end, or no need
 
@@ -478,6 +490,9 @@ Keepalives, retries and new plans all passed for progress, and a dead job's open
 - [`rm --all` could not give up a snapshot, though errors advised it](rm-all-cannot-give-up-a-stuck-snapshot.md)
 - [A rescue stayed behind an upload that had never begun](a-rescue-stays-behind-a-stuck-upload.md)
 - [A spill disk that hangs stops all snapshots](a-hung-spill-disk-silences-the-host.md)
+- [An agent's first upload waits four minutes for a silent request](a-first-upload-waits-four-minutes.md)
+- [Arenas were unlocked where the trainer waits](arenas-were-unlocked-where-the-trainer-waits.md)
+- [One hung disk stopped a restart](one-hung-disk-stops-a-restart.md)
 
 ### Descriptors, threads or memory ran out
 
@@ -512,6 +527,7 @@ Scaled-down tests hide limits on a message or a record, and work on the event lo
 - [Each caller cost the leader two reads of etcd](retries-starve-recover.md)
 - [With very many run names, a change of the witnesses stalled the leader of 512 nodes](old-run-names-stall-a-change-of-witnesses.md)
 - [Records of over 256 MiB in all stopped `recover` and a node's catching up](all-records-exceed-a-message.md)
+- [A plain value of 2 GiB raised a bare error](a-value-of-2-gib-raised-a-bare-error.md)
 
 ## Retention and archives
 
@@ -603,6 +619,7 @@ Copies run in the background, so `close` is the only moment at which a job can l
 - [Earlier steps filled an archive, and no later commit got in](earlier-steps-fill-the-archive.md)
 - [`close` missed a `spare` that came just before it](close-misses-a-late-spare.md)
 - [`close` trusts an archive that was put back](close-trusts-an-archive-that-was-put-back.md)
+- [A kept step missed the archive in silence](a-kept-step-misses-the-archive-in-silence.md)
 
 ## The trainer's process
 
@@ -648,6 +665,7 @@ Versions and samples each missed some write, and wrapping torch's methods change
 - [A kept error turned off the watch of pages for the next Checkpointer](kept-error-blinds-another-checkpointer.md)
 - [A kept interrupt hid a write from another Checkpointer's overlapped save](a-kept-interrupt-holds-a-watch.md)
 - [A second overlapped call hid a change from the first](second-watch-hides-a-change.md)
+- [A save did not wait for every page-locked tensor](two-gaps-in-the-wait-for-page-locked-tensors.md)
 
 ### We searched or hooked the whole process
 
@@ -846,6 +864,8 @@ Our tests had followed our own recipes, while ordinary programs use hooks, callb
 - [A folder of torchtitan's within the store's was taken for a run](torchtitan-folder-in-the-store.md)
 - [Stage 3 cannot restore a buffer that requires a gradient](stage-3-cannot-restore-a-buffer-with-a-gradient.md)
 - [torchtitan mixes a seed checkpoint with a diverged snapshot](a-seed-is-mixed-with-a-diverged-snapshot.md)
+- [A Transformers snapshot lacked the operations since the last log](a-transformers-snapshot-lacked-recent-operations.md)
+- [Lightning's hooks saw no optimizer states](lightning-s-hooks-saw-no-optimizer-states.md)
 
 ### Master weights were left behind
 
@@ -861,6 +881,7 @@ With mixed precision the optimizer has the real weights, and its first step writ
 - [Without ZeRO, a restore of some weights rounded the masters of the others](partial-restore-rounds-other-masters.md)
 - [ZeRO's stage 3 dropped restored weights that had no optimizer](stage-3-drops-restored-weights.md)
 - [A Megatron load raises where `None` was saved and the state has a dict](megatron-load-trips-over-a-saved-none.md)
+- [Masters and moments did not follow a renamed weight](masters-and-moments-stayed-behind-a-renamed-weight.md)
 
 ### Lightning names a checkpoint by its path
 
@@ -924,6 +945,7 @@ A loader's state says neither whether it counts the last batch nor whether its p
 - [A loader with a length and random batches repeats one under Lightning](a-sized-loader-with-random-batches-repeats-one.md)
 - [An older step does not say how many replicas shared a loader's rows](an-older-step-does-not-say-how-rows-were-shared.md)
 - [Accelerate's dispatching loader skips rows of a stream at a resume](accelerate-s-dispatcher-skips-rows-of-a-stream.md)
+- [After an outage, Lightning skipped the rest of an epoch](lightning-skipped-an-epoch-s-rest-after-an-outage.md)
 
 ### An import or an export assumed too much of a folder
 
@@ -942,6 +964,7 @@ Real folders have two models, missing parts, links, flags beside the bytes and f
 - [After an import, a `torch.dtype` came back as a tuple](import-turns-pytorch-values-into-tuples.md)
 - [`import` did not say that a job would not get a trainer's other files](import-is-silent-about-a-trainers-files.md)
 - [Three small faults of `import` and `export`](small-faults-of-import-and-export.md)
+- [No DCP folder that Debian 12's Python had written could be imported](no-dcp-folder-of-debian-12-could-be-imported.md)
 
 ## Security
 
@@ -1030,6 +1053,7 @@ Status, metrics and advice had been written for the usual case, apart from the r
 - [`flush` denied a run that only a copy had made](flush-denies-a-copied-run.md)
 - [The advised way to give a backup up did not work](the-advice-to-give-a-backup-up-fails.md)
 - [The advice for giving a backup up failed beside an empty disk](the-advice-to-give-a-backup-up-lacks-force.md)
+- [`status --check` passed jobs that saved nothing](check-passes-a-job-that-saves-nothing.md)
 
 ### No store can tell the two cases apart
 

@@ -40,6 +40,8 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 - [Tests that pinned the leader's copy of the hosts' memory, or a loan to a reader](the-census.md)
 - [Tests that expected an agent to guess](tests-that-expected-a-guess.md)
 - [The test that pinned a wait of 25 s at SIGTERM](the-wait-at-sigterm.md)
+- [Tests that took an absent run for a removed one](an-absent-run-is-away.md)
+- [A test that relied on a lingering agent's settings](an-agent-with-other-settings.md)
 
 ### Retention and archives
 
@@ -53,6 +55,7 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 - [Tests that the rules against lost checkpoints change](archives.md)
 - [A job that counts from zero begins the run again](counting-from-zero-begins-again.md)
 - [The checks of a recorded history](checks-of-a-recorded-history.md)
+- [Deletions wait for readers](deletions-wait-for-readers.md)
 
 ### The state and the adapters
 
