@@ -4,6 +4,7 @@ A resumed job begins its pass once, when the samplers know their epoch, and as t
 is loaded if it tells the place. Otherwise the trained batches are skipped.
 """
 
+import math
 import warnings
 from dataclasses import dataclass, field
 from typing import Any
@@ -55,7 +56,10 @@ def note_place(trainer: Any, checkpoint: dict[str, Any]) -> None:
         # A batch should come again if an exception has cut it short, and may if it is the only one of its pass.
         may_come_again = counts.processed < counts.ready or (fetcher.done and counts.ready == 1)
         marks = {} if may_come_again else fetcher.last_fetch()
-        states, checkpoint[ORDER] = fetcher.states(), fetcher.order() | Order(last_fetch=marks)
+        states, checkpoint[ORDER] = (
+            fetcher.states(),
+            fetcher.order() | Order(last_fetch=marks, batch=_batch_of(trainer)),
+        )
     else:
         return
     if states and "loops" in checkpoint:
@@ -163,6 +167,7 @@ class _Resume:
     def __call__(self, fetcher: Any) -> None:
         loop = self.trainer.fit_loop.epoch_loop
         del loop.on_run_start
+        self._count_in_present_batches(loop.batch_progress)
         trained, generators = loop.batch_progress.current.ready, Generators(fetcher.combined_loader.flattened)
         if is_ours := isinstance(fetcher, Fetcher):
             fetcher.waits = False
@@ -184,6 +189,15 @@ class _Resume:
         if not trained:
             iter(fetcher)
         loop.on_run_start(fetcher)
+
+    def _count_in_present_batches(self, progress: Any) -> None:
+        """If another accumulation keeps the global batch, the trained rows are another number of batches now."""
+        was, now, counts = self.order.get("batch", {}), _batch_of(self.trainer), progress.current
+        if progress.is_last_batch or was.keys() != now.keys() or was == now:
+            return
+        if math.prod(was.values()) == math.prod(now.values()):
+            trained = counts.ready // was["accumulation"] * now["accumulation"]
+            counts.ready = counts.started = counts.processed = counts.completed = trained
 
     def load_datasets(self, combined: Any) -> None:
         """Give the datasets in this process their states, before the new epoch's hooks tell them something.
@@ -263,6 +277,15 @@ def _reopen_cut_epoch(trainer: Any, checkpoint: dict[str, Any]) -> None:
         for counts in epochs["total"], epochs["current"]:
             for name in "started", "processed", "completed":
                 counts[name] -= 1
+
+
+def _batch_of(trainer: Any) -> dict[str, int]:
+    """A loader that does not tell its batch size is taken to keep it."""
+    combined = trainer.fit_loop._combined_loader
+    sizes = (getattr(each, "batch_size", None) for each in (() if combined is None else combined.flattened))
+    rows = sum(each if type(each) is int else 1 for each in sizes)
+    ranks = trainer.strategy.distributed_sampler_kwargs["num_replicas"]
+    return {"rows": int(rows * ranks), "accumulation": int(trainer.accumulate_grad_batches)}
 
 
 def _pending(trainer: Any) -> _Resume | None:

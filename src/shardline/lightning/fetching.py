@@ -27,6 +27,8 @@ class Order(TypedDict, total=False):
     """A loader draws no seed for workers that it has kept from its last pass."""
     last_fetch: Marks
     """Of the fetch that handed out the last trained batch."""
+    batch: dict[str, int]
+    """The "rows" that all ranks together take from their loaders at once, and the "accumulation" of such batches."""
     place: Marks
     """Of the loaders' states in an earlier release's snapshot between epochs. They may still be in the saved pass."""
 
