@@ -81,8 +81,10 @@ def save_uneven_leaves(ckpt: Checkpointer) -> dict[str, object]:
 
     def tree(value: int, local: int) -> dict[str, Any]:
         stage = jax.make_array_from_callback((4,), first_stage, lambda _: np.full(2, value, np.int32), np.int32)
+        whole = first_stage.update(spec=PartitionSpec())
         return {
             "stage": stage,
+            "bias": jax.make_array_from_callback((3,), whole, lambda _: np.full(3, value, np.int32), np.int32),
             "local": jax.device_put(local, jax.local_devices()[0]),
             "own": PerRank(value + ckpt.rank),
         }
@@ -91,6 +93,7 @@ def save_uneven_leaves(ckpt: Checkpointer) -> dict[str, object]:
         differing = ckpt.save(1, tree(7, local=ckpt.rank)).wait()
         ckpt.commit(2, tree(7, local=5))
         restored = ckpt.restore(tree(0, local=0))[1]
+    assert all(shard.data.tolist() == [7] * 3 for shard in restored["bias"].addressable_shards)
     stage = [item for shard in restored["stage"].addressable_shards for item in shard.data.tolist()]
     return {
         "differing": [differing.status, "'local'" in differing.reason],

@@ -58,6 +58,14 @@ def test_a_leaf_comes_back_where_and_as_it_lay(ckpt, template):
     assert facts(ckpt.restore(like)[1]["history"]) == facts(leaves)
 
 
+def test_a_weak_scalar_of_one_device_comes_back_under_a_mesh(ckpt):
+    like = {"count": jnp.asarray(0)}
+    ckpt.commit(1, saved := {"count": jnp.asarray(3)})
+    with jax.set_mesh(explicit(2, 2)):
+        restored = ckpt.restore(like)[1]
+    assert facts(restored.values()) == facts(saved.values())
+
+
 def unreduced(mesh):
     with jax.set_mesh(mesh):
         left, right = jax.device_put(WHOLE, P("model", "data")), jax.device_put(WHOLE, P("data"))

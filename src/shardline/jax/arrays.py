@@ -119,6 +119,8 @@ def assemble(
             for device, index in places
         ]
         array = jax.make_array_from_single_device_arrays(like.shape, sharding, terms, dtype=dtype)
+    elif not sharding.addressable_devices:  # For a replicated array, JAX would call back all the same.
+        array = jax.make_array_from_single_device_arrays(shape, sharding, [], dtype=dtype)
     elif len(sharding.device_set) > 1 or not sharding.is_fully_addressable:
         array = jax.make_array_from_callback(shape, sharding, lambda index: part_at(_box_at(index, shape)), dtype)
     else:  # JAX may move an uncommitted array to the devices of any computation that uses it.
@@ -127,9 +129,12 @@ def assemble(
         return jax.random.wrap_key_data(array, dtype=like.dtype)
     made = array.format
     wanted = Format(layout_of(like) or made.layout, made.sharding)
-    if like.weak_type and not was_strong:
-        made = (array := _weakly_typed(array)).format
-    return array if made == wanted else jax.device_put(array, wanted)
+    is_weak = like.weak_type and not was_strong
+    if made == wanted and not is_weak:
+        return array
+    with jax.set_mesh(None):  # Under the program's mesh, no computation could have its result on other devices.
+        array = _weakly_typed(array) if is_weak else array
+        return array if array.format == wanted else jax.device_put(array, wanted)
 
 
 @jax.jit
