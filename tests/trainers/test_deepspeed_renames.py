@@ -62,3 +62,26 @@ def rename_and_step(store, run, stage, dtype):
 @pytest.mark.parametrize(("stage", "dtype"), [(2, torch.bfloat16), (1, torch.float32), (3, torch.bfloat16)])
 def test_the_next_step_keeps_the_weights_that_a_rename_has_given(healthy, stage, dtype):
     on_ranks(healthy, 2, rename_and_step, secrets.token_hex(8), stage, dtype)
+
+
+def begin_from_weights(store, run):
+    os.environ.update(RANK="0", LOCAL_RANK="0", WORLD_SIZE="1")
+    from trainers.deepspeed_on_cpu import deepspeed
+
+    # isort: split
+    from shardline.deepspeed import Checkpointer
+
+    saved, model = (network(seed, "a", torch.bfloat16) for seed in range(2))
+    zero = {"stage": 2, "reduce_bucket_size": 1000}
+    config = {"train_batch_size": 1, "zero_optimization": zero, "bf16": {"enabled": True}}
+    engine = deepspeed.initialize(model=model, optimizer=torch.optim.AdamW(model.parameters(), 0.0), config=config)[0]
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        ckpt.commit(0, {"engine": {"module": saved}})
+        ckpt.restore({"engine": engine}, missing="skip")
+    engine.backward(engine(torch.ones(4, dtype=torch.bfloat16)))
+    engine.step()
+    assert model.a.weight.equal(saved.a.weight)
+
+
+def test_an_engine_may_skip_an_optimizer_that_was_not_saved(healthy):
+    on_ranks(healthy, 1, begin_from_weights, secrets.token_hex(8))

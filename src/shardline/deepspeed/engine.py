@@ -84,6 +84,7 @@ class EngineState:
         self.layers.load({key: own[saved] for key, saved in keys.items() if saved in own}, contents)
         if self._inner:
             self._make_missing_masters(origins)
+        if self._inner and f"{self._name}.groups" in contents:  # Otherwise the restore has skipped the optimizer.
             self._inner.load(
                 self._groups_now(entries["groups"], origins),
                 self._filled,

@@ -280,7 +280,7 @@ class Trainer(transformers.Trainer):
     def _finish_best_folder(self) -> None:
         """The job that committed the latest step may have died before its folder was whole."""
         if self.args.load_best_model_at_end and self._resumed in self._rotation.best_steps:
-            is_latest = not isinstance(self._asked, int) or self._ckpt.steps()[-1] == self._listed
+            is_latest = not isinstance(self._asked, int) or self._ckpt.steps()[-1:] in ([], [self._listed])
             is_whole = Path(self._folder(), TRAINER_STATE_NAME).exists()  # The base class writes this file last.
             is_due = [is_latest and not is_whole]
             if dist.is_initialized():
