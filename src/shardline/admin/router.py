@@ -15,10 +15,18 @@ from shardline.admin.diagnosis import NO_STATUS
 from shardline.coordinator.run.coordinator import RunCoordinator
 from shardline.coordinator.run.handlers import Request
 from shardline.coordinator.status.protection import storage_fails
-from shardline.errors import AuthenticationError, InvalidInputError, StorageError, UnavailableError, VersionError
+from shardline.errors import (
+    AuthenticationError,
+    DataLossError,
+    InvalidInputError,
+    StorageError,
+    UnavailableError,
+    VersionError,
+)
 from shardline.format import RECORD_FORMAT
 from shardline.format.records import check_run_name
-from shardline.hosting.visiting import hail_leader, reach_leader, refusal_by_older_job
+from shardline.format.run_log import Entry
+from shardline.hosting.visiting import hail_leader, look_at_leader, reach_leader, refusal_by_older_job
 from shardline.limits import RETRY_SECONDS
 from shardline.objects.interface import Objects
 from shardline.protocol import coordinator_api as api
@@ -75,6 +83,10 @@ class Router(LeaderClient):
             except AuthenticationError as error:
                 denials[run] = error
                 return None
+            except (DataLossError, VersionError) as error:
+                if isinstance(request, operator_api.GetStatus):
+                    return cast(R, _unknown(run, error))
+                raise
 
         runs = filter(_may_be_a_run, (await self.objects.list()).folders)
         replies = [each for each in await run_all(map(ask, runs), _RUNS_AT_ONCE) if each is not None]
@@ -137,8 +149,8 @@ class _Route:
             own = await self._coordinator()
         try:
             reply = await own.handle(cast(Request, request))
-            for info in reply.runs if isinstance(reply, operator_api.Status) else ():
-                await _add_word_of_leader(info, own)
+            if isinstance(reply, operator_api.Status):
+                reply = await _with_word_of_leader(reply, self._objects, own.entry)
             return cast(R, reply)
         except UnavailableError:
             self._looks_for_leader = True
@@ -177,8 +189,8 @@ class _Route:
 
     async def _find_leader(self) -> bool:
         if self._looks_for_leader and not self._leader:
-            self._looks_for_leader = False
             self._leader = await reach_leader(self._objects, self._run, self._needs_leader)
+            self._looks_for_leader = False
         return self._leader is not None
 
     def _hang_up(self) -> None:
@@ -187,12 +199,17 @@ class _Route:
         self._leader = None
 
 
-async def _add_word_of_leader(info: operator_api.RunInfo, own: RunCoordinator) -> None:
-    """A leader whose storage fails can neither record that nor admit a verb. It only says so to whoever hails it."""
-    if info.state == "silent" and (hailed := await hail_leader(own.entry)) and hailed.is_stuck:
-        info.risks.insert(
-            0, storage_fails(info.run, "Its job says that the storage is full, fails or does not answer.")
-        )
+async def _with_word_of_leader(status: operator_api.Status, objects: Objects, entry: Entry) -> operator_api.Status:
+    """A leader that cannot admit a verb still tells it the status. Failing that, it says whether its storage fails."""
+    has_a_job = any(each.unsaved or not (each.read_only or each.has_ended) for each in entry.run.launches)
+    if not (has_a_job and (hailed := await hail_leader(entry))):
+        return status
+    if theirs := await look_at_leader(objects, entry):
+        return theirs
+    for info in (each for each in status.runs if each.state == "silent" and hailed.is_stuck):
+        why = "Its job says that the storage is full, fails or does not answer."
+        info.risks.insert(0, storage_fails(info.run, why))
+    return status
 
 
 def tier_of(leader: LeaderClient) -> Tier:
@@ -215,6 +232,17 @@ def _may_be_a_run(name: str) -> bool:
     with contextlib.suppress(InvalidInputError):
         return check_run_name(name) != "lost+found"
     return False
+
+
+def _unknown(run: str, error: DataLossError | VersionError) -> operator_api.Status:
+    """A run whose records cannot be read must not hide the others."""
+    cause = f"Nothing is known of run {run!r}. {error}"
+    if isinstance(error, VersionError):
+        risk = operator_api.Problem("wrong_version", cause, "Use the release that has written the run.")
+    else:
+        risk = operator_api.Problem("unreadable", cause, "It can save and restore once its records are mended.")
+    info = operator_api.RunInfo(run, None, None, None, None, None, None, None, "", "unknown", None, risks=[risk])
+    return msgspec.structs.replace(NO_STATUS, runs=[info])
 
 
 def _joined(statuses: list[operator_api.Status]) -> operator_api.Status:

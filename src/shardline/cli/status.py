@@ -49,10 +49,14 @@ def status(
             raise NotFoundError(f"The store has no run {run!r}. `shardline status` without a name lists those it has.")
     (state, exit_code), causes = _judge(found), found.problems[:1]
     risks = [risk for each in (found.status or NO_STATUS).runs for risk in each.risks]
+    if unknown := [each.risks[0] for each in (found.status or NO_STATUS).runs if each.state == "unknown"]:
+        state, exit_code = ("unreadable", 7) if any(each.code == "unreadable" for each in unknown) else ("unknown", 1)
+        causes = unknown
     headline = _HEADLINES["at_risk" if risks and not exit_code else state]
     lines = list(_explain(found, risks))
     if check and risks and not exit_code:
         state, exit_code, causes, found.problems = "at_risk", 9, risks, risks + found.problems
+    found.problems = unknown + found.problems
     summary = {"state": state, "problems": found.problems, "coordinators": found.coordinators}
     # The JSON has the same keys whatever the state.
     say(json, msgspec.structs.asdict(found.status or NO_STATUS) | summary, headline, *lines)

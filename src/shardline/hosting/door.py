@@ -8,7 +8,7 @@ A door is served with a token that anybody can work out from the seat. Its hands
 caller, but does prove that the server has the key which the storage names.
 
 A caller whose token also has the seat's secret proves in the handshake that it can read the run. It may lease
-checkpoints, and nothing else.
+checkpoints and see the run's status, and nothing else.
 """
 
 import asyncio
@@ -27,8 +27,9 @@ from shardline.errors import AuthenticationError, ShardlineError, UnavailableErr
 from shardline.hosting.seats import Seat
 from shardline.objects import layout
 from shardline.objects.interface import Objects
-from shardline.protocol.door_api import Hail, Hailed, Knock, Lease, Leased, Opened, Succeeded
+from shardline.protocol.door_api import Hail, Hailed, Knock, Lease, Leased, Look, Opened, Succeeded
 from shardline.protocol.messages import Done, Message
+from shardline.protocol.operator_api import GetStatus, Status
 from shardline.rpc.auth.names import new_secret
 from shardline.rpc.auth.tokens import guest_token, reading_token, store_key
 from shardline.rpc.client import Client
@@ -39,7 +40,7 @@ from shardline.runtime.tasks import TaskScope
 
 R = TypeVar("R", bound=Message)
 
-_Request = Hail | Knock | Succeeded | Lease
+_Request = Hail | Knock | Succeeded | Lease | Look
 
 _LOOKS_AT_ONCE = 64
 """Each knock costs a request to the storage, and a stranger may knock too."""
@@ -84,11 +85,13 @@ async def keep_door(
                 raise AuthenticationError(f"{seat.door} finds no proof that this host has the run's token")
             successor = request.successor
             return Done()
-        if isinstance(request, Lease):
+        if isinstance(request, Lease | Look):
             if connection.token != of_readers:
                 raise AuthenticationError(f"{seat.door} finds no proof that this host can read the run")
+            if isinstance(request, Look) and request.store != objects.address:
+                raise UnavailableError(f"{seat.door}: the coordinator serves a store at another address")
             async with sending_keepalives(connection, _KEEPALIVE_SECONDS):
-                return await grant(request)
+                return await (grant(request) if isinstance(request, Lease) else _fetch_status(seat, token))
         async with sending_keepalives(connection, _KEEPALIVE_SECONDS), looking:
             try:
                 proof = await objects.get(_proof_name(run, seat, request.share))
@@ -121,6 +124,11 @@ async def name_successor(seat: Seat, token: str, successor: Seat, seconds: float
 async def lease(seat: Seat, request: Lease, seconds: float) -> Leased:
     with contextlib.closing(Client(reading_token(seat.secret, seat.key))) as client:
         return await _ask(seat, request, Leased, seconds, client)
+
+
+async def look(seat: Seat, store: str, seconds: float) -> Status:
+    with contextlib.closing(Client(reading_token(seat.secret, seat.key))) as client:
+        return await _ask(seat, Look(store), Status, seconds, client)
 
 
 async def knock(
@@ -164,6 +172,11 @@ async def _ask(seat: Seat, request: Message, reply_type: type[R], seconds: float
             return await client.call(seat.door, request, reply_type, silence_seconds=seconds)
         except ShardlineError as error:  # another process may have the port by now, with another key or release
             raise UnavailableError(str(error)) from error
+
+
+async def _fetch_status(seat: Seat, token: str) -> Status:
+    with contextlib.closing(Client(token)) as client:
+        return await client.call(seat.address, GetStatus(), Status)
 
 
 def _proof_name(run: str, seat: Seat, share: bytes) -> str:

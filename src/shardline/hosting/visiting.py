@@ -13,6 +13,7 @@ from shardline.limits import CONTROL_SECONDS
 from shardline.objects import layout
 from shardline.objects.interface import Objects
 from shardline.protocol.door_api import Hailed
+from shardline.protocol.operator_api import Status
 from shardline.rpc.client import Client, LeaderClient
 from shardline.rpc.config import format_store
 
@@ -22,19 +23,34 @@ _HAIL_SECONDS = 1.5
 async def reach_leader(objects: Objects, run: str, is_needed: bool) -> LeaderClient | None:
     """Return None if no leader answers. Close the result's `client`.
 
-    A leader admits only a process that may write the run. Any other gets None, or the refusal if one `is_needed`.
+    A leader admits only a process that can write the run. Any other gets None, or the cause if one `is_needed`.
     """
-    is_alive = False
-    if seat := unpack_seat((await RunLog(objects, run).newest()).seat):
-        try:
-            if (await door.hail(seat, _HAIL_SECONDS)).is_stuck:
-                return None
-            is_alive = True
-            token = await door.knock(objects, run, seat, CONTROL_SECONDS)
-            return LeaderClient(Client(token), format_store([seat.address]))
-        except (UnavailableError, AuthenticationError, StorageError) as error:
-            if is_needed and is_alive and isinstance(error, AuthenticationError):
-                raise
+    entry = await RunLog(objects, run).newest()
+    if not ((hailed := await hail_leader(entry)) and (seat := unpack_seat(entry.seat))):
+        return None
+    if hailed.is_stuck and not is_needed:
+        return None
+    lives = f"The leader of run {run!r} answers, and the hosts keep what they hold, so leave their agents running."
+    try:
+        token = await door.knock(objects, run, seat, CONTROL_SECONDS)
+    except UnavailableError:  # as when this run is a copy of the one that it serves
+        return None
+    except (AuthenticationError, StorageError) as error:
+        if is_needed:
+            raise type(error)(f"{error} {lives}") from error
+        return None
+    if hailed.is_stuck:
+        raise UnavailableError(f"{lives} But it says that the storage is full, fails or does not answer")
+    return LeaderClient(Client(token), format_store([seat.address]))
+
+
+async def look_at_leader(objects: Objects, entry: Entry) -> Status | None:
+    """This needs no right to write the run, and no room. Return None unless the leader has this latest step too."""
+    with contextlib.suppress(UnavailableError):
+        if seat := unpack_seat(entry.seat):
+            status, latest = await door.look(seat, objects.address, CONTROL_SECONDS), entry.run.checkpoints[-1:]
+            if [each.committed_step for each in status.runs] == [latest[0].step if latest else None]:
+                return status
     return None
 
 

@@ -200,7 +200,19 @@ class _Unfinished:
         for folder in _folders_down_to(self._root, self._path):
             with contextlib.suppress(FileExistsError):
                 folder.mkdir()
+                self._leave_to_the_owner(folder)
         self._descriptor = os.open(self._temporary, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
+        self._leave_to_the_owner(self._temporary)
+
+    def _leave_to_the_owner(self, path: Path) -> None:
+        """What root makes in a user's run is that user's, or one command as root would lock the run's jobs out."""
+        if os.geteuid() or path.parent == self._root:
+            return
+        with contextlib.suppress(OSError), contextlib.ExitStack() as opened:  # some mounts let nobody give files away
+            if (parent := os.stat(path.parent)).st_uid:
+                if (descriptor := self._descriptor) is None:  # by now, the user may have put a link in its place
+                    opened.callback(os.close, descriptor := os.open(path, os.O_DIRECTORY | os.O_NOFOLLOW))
+                os.fchown(descriptor, parent.st_uid, parent.st_gid)
 
     def append(self, data: memoryview) -> None:
         assert self._descriptor is not None

@@ -51,7 +51,7 @@ class Opened(Message):
 class Lease(Message):
     """Names all the checkpoints that one reader's coordinator needs kept. Answered by `Leased`.
 
-    It takes the seat's reading token, and is all that this token adds.
+    It takes the seat's reading token.
     """
 
     reader: Annotated[int, msgspec.Meta(ge=0)]
@@ -66,3 +66,10 @@ class Leased(Message):
     """The others had been retired already, or are too many."""
     by_reader: dict[int, list[int]] = {}
     """For a new leader, so that each reader can still release its own."""
+
+
+class Look(Message):
+    """Answered by the run's `Status`. It takes the seat's reading token, and no write to the storage."""
+
+    store: str
+    """Its address. A copy of the store has the same seat."""

@@ -45,7 +45,7 @@ ProblemCode = Literal[
     "not_sound",
 ]
 """Causes come before their effects. Scripts rely on these names, and docs/operations.md explains each."""
-RunState = Literal["running", "rescuing", "stopped", "lost", "silent"]
+RunState = Literal["running", "rescuing", "stopped", "lost", "silent", "unknown"]
 """docs/monitoring.md explains each."""
 
 

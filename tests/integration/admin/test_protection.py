@@ -126,12 +126,26 @@ def test_a_full_folder_shows_though_nothing_can_be_written_to_say_so(hosted_fold
             try:
                 assert snapshot(job, 2) == {"held"}
                 eventually(lambda: codes(store) == ["commits_failing"])
+                assert (info(store).state, info(store).held_step) == ("running", 2)
             finally:
                 filler.unlink()
             eventually(lambda: (info(store).committed_step, codes(store)) == (2, []))
     finally:
         store.stop_agents()
         subprocess.run(["umount", "--lazy", store.store], check=True)
+
+
+def test_a_run_with_a_damaged_record_hides_no_other(hosted_folder):
+    store = hosted_folder
+    for run in "run", "other":
+        with store.launch(run, 1, hosts=1) as job:
+            job.commit(1)
+    store.stop_agents()
+    max(Path(store.store, "other", "records").glob("*-*")).write_bytes(b"rotten")
+    assert shardline_json(store, "status", "run", "--check")["state"] == "serving"
+    printed = json.loads(shardline(store, "status", "--json", exits=7).splitlines()[0])
+    assert [(each["run"], each["state"]) for each in printed["runs"]] == [("other", "unknown"), ("run", "stopped")]
+    assert printed["state"] == printed["problems"][0]["code"] == "unreadable"
 
 
 def test_an_agent_whose_metrics_port_is_taken_serves_its_job_and_gets_the_port_later(hosted_folder, monkeypatch):

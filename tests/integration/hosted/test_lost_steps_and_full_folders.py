@@ -14,7 +14,7 @@ from integration.hosted.test_archive import steps_in
 from integration.hosted.test_full_for_a_while import taking_no_proof
 from integration.save.test_snapshots import snapshot
 from shardline import Admin
-from shardline.errors import RefusedError, StorageError, UnavailableError
+from shardline.errors import RefusedError, StorageError
 from shardline.objects.folder import _Unfinished
 
 
@@ -68,17 +68,23 @@ def test_a_run_goes_on_from_a_step_that_was_fetched_back(folder, tmp_path, first
     assert admin.find("run").step == 20
 
 
-@beside_a_control("is_full", False, True, reason="A verb that cannot write its proof takes the leader for silent.")
+@pytest.mark.parametrize("is_full", [False, True])
 def test_flush_does_not_call_the_hosts_of_a_live_job_silent(folder, is_full):
     with folder.launch("run", 1) as job:
         job.commit(1)
         assert snapshot(job, 2) == {"held"}
         with taking_no_proof(folder) if is_full else contextlib.nullcontext():
-            try:
+            assert [(each.state, each.held_step) for each in Admin(folder.store).status().runs] == [("running", 2)]
+            with pytest.raises(StorageError, match=r"No space left.*answers") if is_full else contextlib.nullcontext():
                 Admin(folder.store, timeout=3 if is_full else 30).flush("run")
-            except (StorageError, UnavailableError) as error:
-                assert is_full
-                demand("No space left" in str(error), str(error))
+
+
+def test_the_leader_does_not_speak_for_a_copy_of_its_store(folder, tmp_path):
+    with folder.launch("run", 1) as job:
+        job.commit(1)
+        assert snapshot(job, 2) == {"held"}
+        copy = shutil.copytree(folder.store, tmp_path / "copy", ignore=shutil.ignore_patterns(".shardline-unfinished*"))
+        assert [(each.state, each.held_step) for each in Admin(copy).status().runs] == [("silent", None)]
 
 
 @beside_a_control("was_room_taken", False, True, reason="Only records beyond the newest three can make room.")

@@ -4,7 +4,7 @@ Such a wait can outlast one request, so the leader keeps it for as long as someb
 """
 
 import asyncio
-from collections.abc import Hashable, Iterable
+from collections.abc import Collection, Hashable, Iterable
 
 from shardline.coordinator.launch.rescue import Caller, Launches, Rescue
 from shardline.coordinator.launch.saves import Saves
@@ -37,13 +37,22 @@ class Errands:
         """
         if not (run.launches or run.checkpoints):
             raise NotFoundError(f"There is no run {run.name!r}. `shardline ls` lists those that have checkpoints.")
-        rescue = self._take_up((run.name, request.id, "flush"), launches, Caller(is_flush=True), now := clock.now())
+        key, target, now = (run.name, request.id, "flush"), request.target, clock.now()
+        rescue, states = self._take_up(key, launches, Caller(is_flush=True), now), launches()
+        able = {token for token, each in states.items() if _can_be_flushed(run, each, states.values(), now)}
+        awaited = {each.token for each in rescue.waits if not each.is_over}
+        owed = awaited | ({target[0]} if target and not _is_committed(run, target) else set())
+        heirs = {each for each in able if states[each].ledger.has_new_work() or _is_committed(run, (each, 1))}
+        if owed - able and heirs:  # A restart has taken over meanwhile, so the newest work is now its own.
+            target = None
+            if heirs - awaited:
+                del self._rescues[key]
+                rescue = self._take_up(key, launches, Caller(is_flush=True), now)
         rescue.is_over(hears_a_host, now)
-        waits = [each for each in rescue.waits if not stands_by(each.saves, launches().values(), now)]
-        waits = [each for each in waits if rules.may_commit(run, each.saves.ledger.record)]
-        target = request.target or next(((each.token, each.enough) for each in waits if each.enough), None)
+        waits = [each for each in rescue.waits if _can_be_flushed(run, each.saves, states.values(), now)]
+        target = target or next(((each.token, each.enough) for each in waits if each.enough), None)
         record = rules.find_launch(run, target[0]) if target else None
-        is_saved = not target or (record is not None and record.committed_sequence >= target[1])
+        is_saved = not target or _is_committed(run, target)
         for wait in (each for each in waits if not each.is_over):
             silent = f"Some hosts of launch {wait.token!r} have not told the leader what they hold. {_IF_GONE}"
             opened = wait.saves.ledger.opened()
@@ -68,6 +77,15 @@ class Errands:
         rescue = self._rescues[key][0] if key in self._rescues else Rescue(launches, caller, now)
         self._rescues[key] = rescue, until
         return rescue
+
+
+def _can_be_flushed(run: Run, saves: Saves, launches: Collection[Saves], now: float) -> bool:
+    return rules.may_commit(run, saves.ledger.record) and not stands_by(saves, launches, now)
+
+
+def _is_committed(run: Run, target: tuple[str, int]) -> bool:
+    """The target is a launch's token, and a sequence."""
+    return (record := rules.find_launch(run, target[0])) is not None and record.committed_sequence >= target[1]
 
 
 def list_newest(launches: Iterable[Saves]) -> HeldListing:
