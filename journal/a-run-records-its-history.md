@@ -17,7 +17,7 @@
 | Let lines decide what an archive deletes | Format 7 did, and [lost steps by it](archives-in-doubt.md). Doubts still decide that. The field is stored as `line_id`, since format 7 has a `line` of another type. |
 | Let any commit lengthen its parent's line | Two mounts or two stores would then put different work on one line. So only the last commit that was made here, `Run.tip`, can be continued. |
 
-**What the store cannot know.** A restore may be only a read. So a job that commits above its own last commit is taken to have gone on from that. Two copies of one folder both have the tip, and so lengthen one line. Doubts still protect their archive.
+**What the store cannot know.** A restore may be only a read. So a job that commits above its own last commit is taken to have gone on from that, unless one of its snapshots was lower. Two copies of one folder both have the tip, and so lengthen one line. Doubts still protect their archive.
 
 **Older records.** `history.infer` gives them lines as they are read. It abandons nothing, and takes back what release 0.2.0 abandoned at a rewind to a negative step. An old archive has no trace of some rewinds, and then counts a step too many as history.
 

@@ -1,5 +1,7 @@
 # No read and no copy ends uncommitted work
 
+> **Replaced in part.** A later snapshot that shows a rollback now [ends the one that the job has left](bugs/a-snapshot-that-the-job-had-left-became-the-latest.md).
+
 **The problem.** Three known ways to lose a snapshot had one shape: something that the user took for harmless ended work that was not committed yet.
 
 - A job's own restore ended the commit that `commit_every` had begun. With a restore every 2 s and uploads of 5 s, the simulator counted no commit in 45 s, and no rank was warned.

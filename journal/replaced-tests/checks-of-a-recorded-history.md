@@ -9,3 +9,5 @@ These changed with [the history](../a-run-records-its-history.md).
 | The simulator's age of a checkpoint | Its serial. | The order in which the auditor has seen the commits. | No. The manual speaks of the newest commits. The two differ if a save opens first and commits last. |
 | The simulator's new numbers | Only a kept step makes way. | So may the last sound step of its experiment, for a commit with NaNs. | No. A new check also forbids any commit to cost the run its last sound step. |
 | The simulator's "sound" | It may pass over a newer sound step only if that is abandoned, or above the latest. | Also if the programs' own restores show that a later job may have gone on from below it, and the record says that it has not led to the latest. | Only if the record's lines are wrong in just such a case. The property test compares those with the true parents. |
+| Both checkers' fifth promise | A restart gets the newest held snapshot. | Unless all ranks have since taken a snapshot of the same step or a lower one, after a restore. That one is claimed once it is held. | Only if the new snapshot is not held yet, and the restart gets the last commit in place of the state that the job had left. The limits now say so. |
+| `test_following_held.py`, "of a job that begins again" | A step below the last commit takes the follower back, with no launch in the record. | The same, with a launch that the record has accepted. | No. The old one pinned the guess that took a follower back after a failure. |

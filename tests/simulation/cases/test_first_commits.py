@@ -9,6 +9,7 @@ from shardline.coordinator.launch import restores, succession
 from shardline.coordinator.records.rules import find_step, pins
 from simulation.cases.test_from_memory import HELD, start
 from simulation.cases.test_late_commits import delay_uploads
+from simulation.cases.test_outages import change_leader
 from simulation.cases.test_snapshots import FOR_GOOD, outcomes
 from simulation.cluster import Shape
 from simulation.faults import slow_down
@@ -107,7 +108,8 @@ def test_a_restore_of_held_waits_for_the_mirror_of_its_own_launch_s_first_snapsh
     play(script, Shape(domains=3, hosts=4))
 
 
-def test_no_first_snapshot_is_owed_that_becomes_whole_after_the_job_has_gone_back():
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_no_first_snapshot_is_owed_that_becomes_whole_after_the_job_has_gone_back(changes_leader):
     async def script(cluster, history):
         old = start(cluster, history, ["host0", "host1"], [Action("save"), *[Action("snapshot")] * 2, FOR_GOOD])
         await outcomes(old, 3)
@@ -115,7 +117,10 @@ def test_no_first_snapshot_is_owed_that_becomes_whole_after_the_job_has_gone_bac
         new = start(cluster, history, ["host2", "host3"], actions, mirror=False)
         await asyncio.sleep(0.5)
         cluster.processes["agent@host3"].pause()
-        await asyncio.sleep(1.5)
+        await asyncio.sleep(1.1)
+        if changes_leader:
+            change_leader(cluster)
+        await asyncio.sleep(0.4)
         cluster.processes["agent@host3"].resume()
         await asyncio.sleep(20)
         assert {each.version.step for each in history.restores if each.launch is new.launch} == {1}

@@ -204,8 +204,6 @@ class Restores:
             self._choices[number] = Rescue(self._launches, Caller(self._saves, step, wants_held), clock.now())
         rescue, now = self._choices[number], clock.now()
         if rescue.is_over(self._membership.reaches_the_store(now), now):
-            if not (rescue.caller.wants_held or lost) and step is None:
-                self._saves.schedule.rolled_back = max(self._saves.schedule.rolled_back, number + 1)
             return Otherwise.COMMIT
         # If its commit failed and there were no other, the state would be overwritten with nothing to put back.
         may_read = rescue.caller.wants_held or (want == "early" and self._ledger.run.checkpoints)

@@ -27,9 +27,7 @@ def owed_snapshots(heir: Saves, launches: Launches, now: float) -> list[LeaderSa
     if not (record.owes_commit or any(_may_hold_one(each, now) for each in older)):
         return []
     # One that became whole only after a rollback had its answer is of a state that the job has left.
-    current = (
-        each for each in heir.ledger.uncommitted_snapshots() if each.attempt.restores >= heir.schedule.rolled_back
-    )
+    current = (each for each in heir.ledger.uncommitted_snapshots() if each.attempt.restores >= record.rolled_back)
     return [each for each in current if not is_lost(each, now)]
 
 
