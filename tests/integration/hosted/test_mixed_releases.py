@@ -19,7 +19,7 @@ def age(folder):
     entry = msgspec.structs.replace(folder.entry("run"), format=6)
     (draft := Path(folder.store, "run/draft")).write_bytes(pack_entry(entry))
     draft.replace(draft.parent / f"records/{entry.origin}-{entry.number:08d}")
-    return entry
+    return folder.entry("run")
 
 
 def test_verbs_that_only_read_leave_its_format(folder, tmp_path):
