@@ -11,3 +11,5 @@ These changed with [the history](../a-run-records-its-history.md).
 | The simulator's "sound" | It may pass over a newer sound step only if that is abandoned, or above the latest. | Also if the programs' own restores show that a later job may have gone on from below it, and the record says that it has not led to the latest. | Only if the record's lines are wrong in just such a case. The property test compares those with the true parents. |
 | Both checkers' fifth promise | A restart gets the newest held snapshot. | Unless all ranks have since taken a snapshot of the same step or a lower one, after a restore. That one is claimed once it is held. | Only if the new snapshot is not held yet, and the restart gets the last commit in place of the state that the job had left. The limits now say so. |
 | `test_following_held.py`, "of a job that begins again" | A step below the last commit takes the follower back, with no launch in the record. | The same, with a launch that the record has accepted. | No. The old one pinned the guess that took a follower back after a failure. |
+| `test_a_run_that_keeps_too_many_steps_is_warned_and_still_commits` | `keep_every` stops at 1,000 kept steps. | It goes on at 10,000, stops with the same warning at 40,000, and `keep` still works then. | No. The old one pinned the bug. |
+| The simulator's "timer" | No commit of a snapshot from before a restore, unless a timer was due. | Or unless it is a multiple of `keep_every`, whose commit began before that restore. | No. The limits now name that cause. |

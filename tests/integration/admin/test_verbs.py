@@ -9,11 +9,12 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import pytest
 from commands import argv, serving, shardline, shardline_json
 from harness import PATIENCE, Cluster, eventually, in_background, outcome_of
 from proxy import PUT, before_nodes, holding
-from run_record import Writer, steps_of
+from run_record import Writer, reasons_of, steps_of
 
 from shardline import Outcome
 from shardline.coordinator.records import rules
@@ -93,10 +94,22 @@ def test_kept_steps_outlast_retention_later_launches_and_a_lost_catalog(cluster:
 
 
 def test_a_run_that_keeps_too_many_steps_is_warned_and_still_commits() -> None:
-    run = Run("run", kept_steps=list(range(-1000, 0)))
-    Writer(run, keep_last=1, keep_every=5).commit(5)
-    assert (steps_of(run), len(run.kept_steps)) == ([5], 1000)
+    job = Writer(run := Run("run"), keep_last=1, keep_every=5).commit(0)
+
+    def fill_up_to(count: int) -> None:
+        first, run.next_serial = run.checkpoints[0], run.next_serial + count
+        run.checkpoints = [msgspec.structs.replace(first, serial=each, step=5 * each) for each in range(count)]
+        run.kept_steps, run.periodic_steps = steps_of(run), steps_of(run)
+
+    fill_up_to(10_000)
+    job.commit(50_000, 50_001)
+    assert reasons_of(run)[50_000] == ["keep_every"]
+    fill_up_to(40_000)
+    job.commit(200_000)
+    assert (steps_of(run)[-1], len(run.kept_steps)) == (200_000, 40_000)
     assert "`keep_every` was not obeyed" in rules.outcomes(run.launches[0])[0].warnings[0]
+    rules.set_kept(run, 200_000, True)
+    assert rules.is_protected(run, 200_000)
 
 
 def test_verify_reads_every_byte_and_finds_rot_even_in_parity(cluster: Cluster) -> None:

@@ -2,6 +2,7 @@
 
 import pytest
 
+from simulation.cases.test_late_commits import delay_uploads
 from simulation.cases.test_outages import change_leader, restart, step_of, warnings_of
 from simulation.cases.test_snapshots import MODEL, outcomes
 from simulation.cluster import Cluster, Shape
@@ -34,3 +35,15 @@ def test_the_survivors_get_the_last_commit_and_the_restart_gets_the_snapshot(die
         assert await step_of(new, history, 60) == 2 and not warnings_of(cluster, new)
 
     play(script, Shape(domains=3, hosts=3, is_warm=False))
+
+
+@pytest.mark.parametrize("ranks", [1, 2])
+@pytest.mark.parametrize("restore", [Action("restore", 0.5), Action("restore", 0.5, is_held=True)])
+def test_it_waits_for_its_own_save_that_all_ranks_have_staged(ranks: int, restore: Action, monkeypatch) -> None:
+    async def script(cluster: Cluster, history: History) -> None:
+        delay_uploads(monkeypatch, {2: 20})
+        job = Job(cluster, history, MODEL, Program([Action("save"), Action("save", waits=False), restore], ranks))
+        assert await job.changed.until(lambda: job.is_over, 60)
+        assert [each.version.step for each in history.restores] == [2] * ranks
+
+    play(script, Shape(domains=3, hosts=2))

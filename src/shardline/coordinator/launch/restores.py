@@ -186,7 +186,7 @@ class Restores:
     async def _look(
         self, number: int, want: Want, step: int | None, lost: Held | None = None, may_read_on: bool = False
     ) -> Offer | Otherwise:
-        if awaited := self._lender_to_await(lost, want) if lost else self._own_job_to_await(want, step):
+        if awaited := self._lender_to_await(lost, want) if lost else self._own_job_to_await(number, want, step):
             self._awaited[number] = awaited
             self._choices.pop(number, None)  # that job may fail meanwhile, which only a new choice would notice
             # It cannot take back the snapshot that it is uploading.
@@ -214,7 +214,13 @@ class Restores:
         launches = self._ledger.run.launches
         return any(each.epoch == held.epoch and each.committed_sequence >= held.sequence for each in launches)
 
-    def _own_job_to_await(self, want: Want, step: int | None) -> Saves | None:
+    def _own_job_to_await(self, number: int, want: Want, step: int | None) -> Saves | None:
+        """A save that all ranks have staged would otherwise commit behind the job. One rank's is whole from its call."""
+        is_alone = self._ledger.record.world_size == 1
+        for save in (each for each in self._ledger.in_flight() if not each.is_snapshot and (each.is_whole or is_alone)):
+            is_meant = save.attempt.restores <= number and step in (None, save.attempt.step)
+            if is_meant and not save.lost_ranks(clock.now()):
+                return self._saves
         is_rollback = want != "held" and step is None and not self._ledger.commit_failure
         return self._saves if is_rollback and owed_snapshots(self._saves, self._launches, clock.now()) else None
 
