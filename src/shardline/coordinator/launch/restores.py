@@ -215,7 +215,7 @@ class Restores:
         return any(each.epoch == held.epoch and each.committed_sequence >= held.sequence for each in launches)
 
     def _own_job_to_await(self, number: int, want: Want, step: int | None) -> Saves | None:
-        """A save that all ranks have staged would otherwise commit behind the job. One rank's is whole from its call."""
+        """A save that all ranks have staged would otherwise commit behind the job. A single rank's is whole at once."""
         is_alone = self._ledger.record.world_size == 1
         for save in (each for each in self._ledger.in_flight() if not each.is_snapshot and (each.is_whole or is_alone)):
             is_meant = save.attempt.restores <= number and step in (None, save.attempt.step)
