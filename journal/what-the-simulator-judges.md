@@ -82,6 +82,7 @@ A count that grows after a change of the store deserves a look, since an excuse 
 | node of a clone at a leader's start | The same | That node has stopped, and a leader has written a new record. |
 | term or change that no voter has any more | The same | A voter has the catalog's term and each run's last stored change, and a leader has written a new record. |
 | skip while a host's few arenas are busy | A skip on a host with one arena or two | It needs a call with no sure outcome, a part of that launch that is being written or uploaded, a new agent that has yet to seal the parts, or two held snapshots and a spent budget of writes. |
+| commit in place of one that the job has left | A commit of a snapshot from before a restore, which no timer was due for | The commit before it was a rescue of the same launch, and a later snapshot was no further. |
 | snapshot that its job has gone back from | A restart that misses a held or staged snapshot | All ranks have since taken a snapshot of the same step or a lower one, after a restore. |
 | staged snapshot that a later call has overwritten | A restart that misses a staged snapshot | A later call has begun its copy on a host with two arenas, or with one and a disk that has refused writes. |
 | late word of a lost catalog | The same, passed on by a process that does not lead | 30 s after one of those three has ended. |

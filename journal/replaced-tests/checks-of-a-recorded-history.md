@@ -12,4 +12,4 @@ These changed with [the history](../a-run-records-its-history.md).
 | Both checkers' fifth promise | A restart gets the newest held snapshot. | Unless all ranks have since taken a snapshot of the same step or a lower one, after a restore. That one is claimed once it is held. | Only if the new snapshot is not held yet, and the restart gets the last commit in place of the state that the job had left. The limits now say so. |
 | `test_following_held.py`, "of a job that begins again" | A step below the last commit takes the follower back, with no launch in the record. | The same, with a launch that the record has accepted. | No. The old one pinned the guess that took a follower back after a failure. |
 | `test_a_run_that_keeps_too_many_steps_is_warned_and_still_commits` | `keep_every` stops at 1,000 kept steps. | It goes on at 10,000, stops with the same warning at 40,000, and `keep` still works then. | No. The old one pinned the bug. |
-| The simulator's "timer" | No commit of a snapshot from before a restore, unless a timer was due. | Or unless it is a multiple of `keep_every`, whose commit began before that restore. | No. The limits now name that cause. |
+| The simulator's "timer" | No commit of a snapshot from before a restore, unless a timer was due. | Or unless it is a multiple of `keep_every`, whose commit began before that restore, or it replaces a rescue that the job has gone back from. | No. The limits now name both causes. |
