@@ -13,3 +13,4 @@ These changed with [the history](../a-run-records-its-history.md).
 | `test_following_held.py`, "of a job that begins again" | A step below the last commit takes the follower back, with no launch in the record. | The same, with a launch that the record has accepted. | No. The old one pinned the guess that took a follower back after a failure. |
 | `test_a_run_that_keeps_too_many_steps_is_warned_and_still_commits` | `keep_every` stops at 1,000 kept steps. | It goes on at 10,000, stops with the same warning at 40,000, and `keep` still works then. | No. The old one pinned the bug. |
 | The simulator's "timer" | No commit of a snapshot from before a restore, unless a timer was due. | Or unless it is a multiple of `keep_every`, whose commit began before that restore, or it replaces a rescue that the job has gone back from. | No. The limits now name both causes. |
+| `test_nor_can_it_be_barred_by_a_keep_of_the_step_whose_commit_the_job_has_gone_back_from` | The job goes back with a plain restore, and the old commit lands behind its new snapshot. | It goes back by name. After a plain restore that commit now ends, which `test_left_snapshots.py` demands. | No. The assertions are the same. |

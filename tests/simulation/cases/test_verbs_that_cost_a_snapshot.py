@@ -98,7 +98,7 @@ def test_a_snapshot_is_not_held_before_the_leader_has_recorded_such_a_rollback(m
 def test_nor_can_it_be_barred_by_a_keep_of_the_step_whose_commit_the_job_has_gone_back_from(monkeypatch):
     async def script(story):
         delay_uploads(monkeypatch, {2: 5})
-        again = Action("restore"), Action("snapshot"), FOR_GOOD
+        again = Action("restore older", step=1), Action("snapshot"), FOR_GOOD
         job = story.job(Action("save"), Action("snapshot", 12), *again, commit_every=10)
         assert await outcomes(job, 3) == ["committed", "held", "held"]
         await story.until(lambda: story.steps() == [1, 2], 10, "the commit")
