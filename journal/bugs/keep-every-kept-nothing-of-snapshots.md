@@ -6,7 +6,7 @@
 
 **Cause.** The timer commits whichever snapshot is the newest, and only a commit can be kept.
 
-**Fix.** A snapshot of a multiple is committed at once, and takes the place of an upload that only the timer has begun. It never waits for another multiple or displaces one, so commits neither queue nor starve, and it takes only the arena that commits have. The next commit of a snapshot names the multiples that it has passed.
+**Fix.** A snapshot of a multiple is committed at once, and takes the place of an upload that only the timer has begun. It never waits for another multiple or displaces one, so commits neither queue nor starve, and it takes only the arena that commits have. The job's next commit names the multiples that it has passed.
 
 A follower's `every` begins no commit, since a reader must not load the job's links. The manual says to give the job the same `keep_every`.
 
