@@ -301,6 +301,8 @@ Most of these came from [sparing an old job's snapshots behind a fence](../fence
 - [A rescue of an earlier snapshot committed after the restart held its own](an-earlier-rescue-commits-behind-a-held-snapshot.md)
 - [A snapshot was called staged after a restart had passed it over](a-snapshot-is-promised-after-a-restart-has-passed-it-over.md)
 - [The disks kept a snapshot that the job had gone back from](the-disks-keep-what-the-job-has-left.md)
+- [A restore passed its own launch's staged save](a-restore-passed-its-own-staged-save.md)
+- [A snapshot that the job had gone back from became the latest step](a-snapshot-that-the-job-had-left-became-the-latest.md)
 
 ### A rollback was inferred from counts
 
@@ -315,6 +317,7 @@ An evaluator makes the same calls as a rollback, so counting restores both mixed
 - [One extra read on a slow rank fails every later save](one-extra-read-fails-every-later-save.md)
 - [A new leader took an evaluator's old restores for recent ones](new-leader-miscounts-tries.md)
 - [A rollback from memory mixed two tries, though the calls showed it](rollback-from-memory-mixes-two-tries.md)
+- [A follower of "held" went back after a failure, and missed a rollback](a-follower-of-held-guessed-at-rollbacks.md)
 
 ### A sound program was blamed
 
@@ -550,6 +553,8 @@ Scaled-down tests hide limits on a message or a record, and work on the event lo
 - [Joining two lines undid a `keep`, and dropped branches](a-merge-undid-a-keep.md)
 - [A second rewind destroyed a kept step](a-second-rewind-destroyed-a-kept-step.md)
 - [The last sound step could go](the-last-sound-step-could-go.md)
+- [`keep_every` kept next to nothing of a job that takes snapshots](keep-every-kept-nothing-of-snapshots.md)
+- [`keep_every` stopped at 1,000 steps](keep-every-stopped-at-a-thousand-steps.md)
 
 ### A number was taken for an identity
 
@@ -653,6 +658,7 @@ A handler can call the Checkpointer between any two instructions of another call
 - [`close` before an exit that asks for a requeue did not commit the last snapshot](close-before-a-requeue-drops-the-snapshot.md)
 - [`close` does not wait for a snapshot that the job has restored](close-leaves-a-restored-snapshot.md)
 - [`close` raised for a restored snapshot that the run had passed](close-fails-for-a-passed-step.md)
+- [`close` forgot the snapshot that the job had resumed from](close-forgot-the-snapshot-that-it-had-resumed-from.md)
 
 ### The guard of an overlapped copy failed open
 
