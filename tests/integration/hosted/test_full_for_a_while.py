@@ -7,10 +7,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 from harness import tensor_of
+from open_bugs import beside_a_control, demand
 
 from integration.save.test_snapshots import snapshot
 from shardline import Checkpointer
-from shardline.errors import AuthenticationError, UnavailableError
+from shardline.errors import AuthenticationError, NotFoundError, UnavailableError
 from shardline.objects import layout
 
 
@@ -66,3 +67,18 @@ def test_a_rank_that_asks_for_held_gets_the_commit_that_rank_0_has_chosen(folder
         with rank:
             assert rank.restore({"w": (restored := np.zeros_like(tensor_of(1)))}, "held") == 1
         assert np.array_equal(restored, tensor_of(1))
+
+
+@beside_a_control("is_full", False, True, reason="Ranks that cannot write share no pin.")
+def test_a_later_rank_gets_the_step_that_the_first_has_read(folder, is_full):
+    with folder.launch("run", 1, keep_last=1) as job:
+        job.commit(1)
+        with taking_no_proof(folder) if is_full else contextlib.nullcontext():
+            readers = folder.launch("run", 2, site="reader", read_only=True)
+        with readers:
+            assert readers.ranks[0].restore({}, 1) == 1
+            job.commit(2)
+            try:
+                assert readers.ranks[1].restore({}, 1) == 1
+            except NotFoundError as error:
+                demand(False, str(error))
