@@ -5,10 +5,13 @@ import contextlib
 import errno
 import math
 import os
+import threading
+import time
 from unittest import mock
 
 import numpy as np
 import pytest
+from open_bugs import demand, open_bug
 
 from shardline import DeviceArray, Shard
 from shardline.adapter import LocatedState, Scalars, Sources, pack_plain
@@ -158,3 +161,17 @@ def test_an_arena_on_the_disk_is_lent_to_no_reader_that_would_map_it(stager):
     cache.snapshots, out = lambda _: [part], memoryview(bytearray(4096))
     assert cache.locate("run", segment, [0]) is None
     assert asyncio.run(cache.read("run", segment, [0], out)) and out == copy.arena.view[:4096]
+
+
+@open_bug("A write to a disk that hangs holds the copy, and nothing stops waiting for that.")
+def test_a_disk_that_hangs_holds_a_copy_only_until_its_deadline(stager):
+    def hang(*_):
+        is_mended.wait(2)
+        has_answered.set()
+
+    copy, is_mended, has_answered = stager.plan(state_of(1), 1), threading.Event(), threading.Event()
+    with mock.patch("os.pwrite", hang), contextlib.suppress(StagingError):
+        copy.make(time.monotonic() + 0.1)
+    has_waited = has_answered.is_set()
+    is_mended.set()
+    demand(not has_waited, "the copy has waited for the disk")
