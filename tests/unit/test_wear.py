@@ -45,3 +45,17 @@ def test_a_small_job_leaves_no_file_and_a_wrong_clock_costs_a_day(time: list[flo
     assert wear.is_spent
     time[0] += DAY + 1
     assert not wear.is_spent
+
+
+@pytest.mark.parametrize("days_owed", [0.1, 1.5])
+def test_a_date_that_goes_back_adds_nothing_to_the_debt(days_owed: float, time: list[float], tmp_path: Path) -> None:
+    def new_agent() -> Wear:
+        (wear := Wear(HostFolder(tmp_path / "host"))).load()
+        return wear
+
+    (first := new_agent()).add(int(days_owed * DRIVE), DRIVE)
+    first.store()
+    time[0] -= 30 * DAY
+    assert new_agent().is_spent == (days_owed > 1)
+    time[0] += 0.6 * DAY
+    assert not new_agent().is_spent

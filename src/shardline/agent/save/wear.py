@@ -34,18 +34,21 @@ class Wear:
         self._paid_at = clock.now() + self._seconds_owed() + seconds
 
     def load(self) -> None:
-        """This and `store` wait for the disk. A wrong clock costs a day's writes at most."""
+        """This and `store` wait for the disk. No wrong clock makes the debt larger than it was when it was stored."""
         with contextlib.suppress(OSError, ValueError):
             if self._path and self._path.lstat().st_uid == os.geteuid():
-                owed = min(int(self._path.read_text()) - clock.calendar_time(), 2 * _DAY_SECONDS)
+                paid_at, *owed_then = map(int, self._path.read_text().split())
+                owed = min(by_the_date := paid_at - clock.calendar_time(), *owed_then, 2 * _DAY_SECONDS)
                 self._paid_at = max(self._paid_at, clock.now() + owed)
+                if owed < by_the_date:  # Otherwise each later agent would owe as much again.
+                    self.store()
 
     def store(self) -> None:
         with contextlib.suppress(OSError):
             if self._path and (owed := self._seconds_owed()) >= _STORED_SECONDS_MIN:
                 self._path.unlink(missing_ok=True)
                 with open(os.open(self._path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-                    file.write(str(int(clock.calendar_time() + owed)))
+                    file.write(f"{int(clock.calendar_time() + owed)} {int(owed)}")
 
     def _seconds_owed(self) -> float:
         return max(self._paid_at - clock.now(), 0)
@@ -54,5 +57,6 @@ class Wear:
 def remove_if_paid(path: Path) -> None:
     """Such a file then tells no agent anything, whichever has written it."""
     with contextlib.suppress(OSError, ValueError):
-        if path.lstat().st_uid == os.geteuid() and path.is_file() and int(path.read_text()) < clock.calendar_time():
+        is_ours = path.lstat().st_uid == os.geteuid() and path.is_file()
+        if is_ours and int(path.read_text().partition(" ")[0]) < clock.calendar_time():
             path.unlink()
