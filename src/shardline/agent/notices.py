@@ -14,7 +14,7 @@ from shardline.errors import ShardlineError
 from shardline.limits import NOTICE_SECONDS, RETRY_SECONDS
 from shardline.protocol.coordinator_api import OnNotice
 from shardline.rpc.host_channel import SharedMemory
-from shardline.runtime import clock
+from shardline.runtime import clock, supervisor
 from shardline.runtime.tasks import first_of
 
 log = logging.getLogger(__name__)
@@ -48,9 +48,11 @@ class Notices:
         """Whether some process waits until this launch's work is safe."""
         return any(_goes_with(launch, each) for each in self._held)
 
-    def note_for_all(self) -> None:
+    def note_for_the_supervised(self) -> None:
+        """Other jobs may share this agent, and have had no notice."""
         for launch in self._launches():
-            note_notice(launch, launch.present())
+            if workers := [each for each in launch.present() if supervisor.has_had_notice(each.supervisor)]:
+                note_notice(launch, workers)
 
     async def pause(self, launch: HostLaunch, worker: Worker, end: SharedMemory) -> None:
         """Keep a worker that has had SIGTERM in its launch, and let it run while the job lacks a whole snapshot."""

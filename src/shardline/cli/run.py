@@ -42,6 +42,7 @@ def run(command: Annotated[list[str], typer.Argument(help="A launcher such as to
         if heard.si_signo != signal.SIGCHLD and not has_it_too:
             os.kill(child.pid, heard.si_signo)
         if heard.si_signo == signal.SIGTERM:  # The job's own handler may hang until the scheduler kills everything.
+            roll.note_notice()
             _tell_agents(roll, END_IS_NEAR)
     _stop_agents(roll)
     _exit_like(ended[child.pid])

@@ -13,7 +13,9 @@ from shardline import linux
 _VARIABLE = "SHARDLINE_SUPERVISOR"
 """The supervisor's name, and the path of its roll."""
 END_IS_NEAR = signal.SIGURG
-"""Tells an agent that its job has had SIGTERM. One that is still starting ignores it."""
+"""Tells an agent that some supervisor has had SIGTERM. One that is still starting ignores it."""
+_NOTICED = "noticed"
+"""A supervisor enters this in its own roll first, since the agent may serve other jobs too."""
 
 
 class Roll:
@@ -22,6 +24,9 @@ class Roll:
     def __init__(self) -> None:
         self._fd = linux.memfd_create(name := _name_process(os.getpid()))
         self.variables = {_VARIABLE: f"{name} /proc/{os.getpid()}/fd/{self._fd}"}
+
+    def note_notice(self) -> None:
+        _enter(self.variables[_VARIABLE], _NOTICED)
 
     def agents(self) -> set[int]:
         """In another PID namespace, a number means another process."""
@@ -33,12 +38,31 @@ def name_for_the_roll() -> str:
     return f"{os.getpid()}@{_pid_namespace()}"
 
 
+def of_this_process() -> str:
+    return os.environ.get(_VARIABLE, "")
+
+
 def enrol(agent: str) -> None:
-    name, _, path = os.environ.get(_VARIABLE, "").rpartition(" ")
-    with contextlib.suppress(OSError):  # There is no supervisor, or it is on another host.
-        if os.readlink(path) == f"/memfd:{name} (deleted)":
-            with open(path, "a") as roll:
-                roll.write(f"{agent}\n")
+    _enter(of_this_process(), agent)
+
+
+def has_had_notice(supervisor: str) -> bool:
+    with contextlib.suppress(OSError), open(_roll_of(supervisor)) as roll:
+        return _NOTICED in roll.read().split()
+    return False
+
+
+def _enter(supervisor: str, word: str) -> None:
+    with contextlib.suppress(OSError), open(_roll_of(supervisor), "a") as roll:
+        roll.write(f"{word}\n")
+
+
+def _roll_of(supervisor: str) -> str:
+    """Raise an OSError if there is no supervisor, or it is on another host."""
+    name, _, path = supervisor.rpartition(" ")
+    if os.readlink(path) != f"/memfd:{name} (deleted)":
+        raise FileNotFoundError(path)
+    return path
 
 
 def _pid_namespace() -> str:
@@ -53,4 +77,4 @@ def _name_process(pid: int) -> str:
 
 
 def is_supervised() -> bool:
-    return os.environ.get(_VARIABLE, "").rpartition(" ")[0] == _name_process(os.getppid())
+    return of_this_process().rpartition(" ")[0] == _name_process(os.getppid())

@@ -337,6 +337,22 @@ def test_run_has_the_snapshot_committed_while_the_program_s_handler_hangs(hosted
         assert run.wait(PATIENCE) == -signal.SIGKILL
 
 
+def test_run_gives_its_notice_to_its_own_job_alone(hosted_folder):
+    """Its worker ignores the signal, so only `shardline run` can have told their common agent."""
+    with (
+        hosted_folder.join("other", 0, 1, "first", "a") as other,
+        job(hosted_folder, how="ignores", before=RUN) as (run,),
+    ):
+        run.terminate()
+        eventually(lambda: hosted_folder.steps("run") == [3], AT_ONCE)
+        other.commit(1, {"n": 1})
+        assert other.snapshot(2, {"n": 2}).wait(PATIENCE).status == "held"
+        time.sleep(A_WHILE)
+        assert hosted_folder.steps("other") == [1]
+        tell_to_exit(run, 0)
+        assert run.wait(PATIENCE) == 0
+
+
 def test_run_waits_no_longer_than_the_save_deadline(cluster, uploads_held):
     with job(cluster, before=RUN, OPTIONS='{"save_deadline": 8}') as (run,):
         tell_to_exit(run, 3)
