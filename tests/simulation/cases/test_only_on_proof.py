@@ -161,8 +161,9 @@ def test_a_disk_gives_what_can_be_read_of_it(harm, monkeypatch):
 def test_a_spill_folder_that_hangs_stops_no_snapshot(monkeypatch):
     async def script(cluster, history):
         def hang(folder, real=_Folder._is_ours):
-            assert cluster.loop.thread, "the event loop waits for the spill folder"
-            cluster.processes[f"agent@{folder.path.name}"].sleep(100)
+            is_off_the_loop.append(bool(cluster.loop.thread))
+            if cluster.loop.thread:
+                cluster.processes[f"agent@{folder.path.name}"].sleep(100)
             return real(folder)
 
         job = start(cluster, history, [SAVE, *[Action("snapshot", 1)] * 10, FOR_GOOD])
@@ -170,7 +171,9 @@ def test_a_spill_folder_that_hangs_stops_no_snapshot(monkeypatch):
         with monkeypatch.context() as patch:
             patch.setattr(_Folder, "_is_ours", hang)
             assert (await outcomes(job, 11))[1:] == ["held"] * 10
+        assert set(is_off_the_loop) == {True}
 
+    is_off_the_loop = []
     play(script, Shape(domains=3, hosts=2))
 
 
