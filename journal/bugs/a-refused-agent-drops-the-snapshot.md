@@ -6,7 +6,7 @@ It was a documented limit, which an audit of the promises listed as a bug.
 
 **Cause.** The agent ended the launch as if its leader had, and deleted the parts.
 
-**Fix.** It moves them to the spill folder, lets go of them, and takes them again only when a worker of that run comes.
+**Fix.** It moves them to the spill folder, lets go of them, and takes them again when a worker of that run comes. A service agent also tries again after a minute, since a refusal may pass. An independent tester found that a clock which is a quarter of an hour off had the same effect as an expired key, and deleted a part from the local disk.
 
 **Cost.** A restart on other hosts that comes so late still gets the last commit, as does one on a host with no disk.
 

@@ -6,7 +6,7 @@ An independent tester found it on real processes.
 
 **Cause.** A description of another protocol counted as damaged.
 
-**Fix.** Only a failed checksum or a missing description removes a part. Others are left alone.
+**Fix.** Only a failed checksum or a missing description removes a part. Others are left alone. An agent of 0.2.0 or earlier still deletes a later release's parts, so commit held snapshots before you go back to one.
 
 **Cost.** See [the rules](../only-on-proof.md#what-it-costs).
 

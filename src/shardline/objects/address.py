@@ -2,6 +2,7 @@
 
 import os
 import re
+from collections.abc import Callable
 
 from shardline.errors import InvalidInputError
 
@@ -14,14 +15,18 @@ _SLIP = re.compile(r"(?i:s3|gs|az|shardline):.*|[^/]*:\d+(,.*)?/?", re.DOTALL)
 _HOW = "Write it as a folder's path, s3://bucket/prefix, gs://bucket/prefix, az://container/prefix"
 
 
-def canonical(store: str | os.PathLike[str]) -> str:
-    """Return an absolute path with no links in it, or a URL. Neither ends with a slash."""
+def canonical(store: str | os.PathLike[str], follows_links: bool = True) -> str:
+    """Return an absolute path with no links in it, or a URL. Neither ends with a slash.
+
+    To follow links it waits for the folder's mount, which may hang.
+    """
+    resolve: Callable[[str], str] = os.path.realpath if follows_links else os.path.abspath
     text = os.fspath(store) if isinstance(store, os.PathLike) else store
     if isinstance(text, str) and text.strip() and text.isprintable():
         url = _URL.fullmatch(text.strip())
         if url is None and not _SLIP.fullmatch(text):
-            return os.path.realpath(os.path.expanduser(text))
-        if url and (address := _canonical_url(url[1].lower(), url[2])):
+            return resolve(os.path.expanduser(text))
+        if url and (address := _canonical_url(url[1].lower(), url[2], resolve)):
             return address
     raise InvalidInputError(f"{store!r} is not a store. {_HOW} or {_SERVERS}host:port,host:port.")
 
@@ -35,11 +40,11 @@ def is_folder(address: str) -> bool:
     return address.startswith("/")
 
 
-def _canonical_url(scheme: str, rest: str) -> str | None:
+def _canonical_url(scheme: str, rest: str, resolve: Callable[[str], str]) -> str | None:
     if scheme == "shardline":
         return _SERVERS + rest.rstrip("/")
     if scheme == "file" and rest.startswith("/"):
-        return os.path.realpath(rest)
+        return resolve(rest)
     bucket, *prefix = rest.split("/")
     if scheme in _BUCKET_SCHEMES and _BUCKET.fullmatch(bucket) and not {".", ".."} & set(prefix):
         return "/".join([f"{scheme}://{bucket}", *filter(None, prefix)])

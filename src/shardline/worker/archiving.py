@@ -1,11 +1,12 @@
 """A worker's part in its archive: it tells the agent where that is, and waits for it as it starts and as it closes."""
 
+import contextlib
 import os
 import queue
 
 from shardline.errors import InvalidInputError, NotSavedError, RefusedError, ShardlineError, UnavailableError
 from shardline.limits import CONTROL_SECONDS
-from shardline.objects.address import has_servers
+from shardline.objects.address import canonical, has_servers, is_folder
 from shardline.protocol import agent_api as api
 from shardline.protocol.messages import Done
 from shardline.protocol.query_api import Steps
@@ -20,12 +21,25 @@ from shardline.worker.logs import log
 _CHECK_SECONDS = 15.0
 
 
-def settings_of(archive: StoreAddress, store: str, every: float, overwrite: bool) -> api.ArchiveSettings:
+def settings_of(
+    archive: StoreAddress, store: str, every: float, overwrite: bool, timeout: float
+) -> api.ArchiveSettings:
     """The agent may be older than this job, or a service, so it is given the worker's credentials."""
-    if (address := check_store(archive)) == store:
+    if (address := _address_of(archive, min(timeout, _CHECK_SECONDS))) == store:
         raise InvalidInputError(f"{store} is both the store and the archive. Name another archive, or none.")
     token = job_token(os.environ.get(TARGET_TOKEN_VARIABLE) or token_from_environment()) if has_servers(address) else ""
     return api.ArchiveSettings(address, every, overwrite, token, access_variables(address))
+
+
+def _address_of(archive: StoreAddress, seconds: float) -> str:
+    """A thread follows the links in a folder's path. If its mount hangs, the path is used as it is written."""
+    if not is_folder(written := canonical(archive, follows_links=False)):
+        return check_store(archive)
+    answers = queue.SimpleQueue[str]()
+    start_daemon(lambda: answers.put(canonical(archive)), "shardline-archive")
+    with contextlib.suppress(queue.Empty):
+        return answers.get(timeout=seconds)
+    return written
 
 
 def check_archive(link: AgentClient, settings: api.ArchiveSettings, timeout: float) -> bool | None:

@@ -192,6 +192,22 @@ def test_an_agent_whose_key_is_refused_leaves_the_snapshot_on_the_disk_for_a_lat
     tell(script)
 
 
+def test_a_service_that_is_refused_for_its_wrong_clock_commits_the_parts_once_that_is_right(refusals):  # noqa: F811
+    async def script(story):
+        job = await hold_step_2(story)
+        story.cluster.power_off("host0")
+        refusals["host0"] = AuthenticationError("RequestTimeTooSkewed")
+        story.cluster.power_on("host0")
+        story.cluster.agent("host0")
+        await story.until(lambda: launches_on(story.cluster, "host0"), 5, "the search")
+        await story.until(lambda: not launches_on(story.cluster, "host0"), 2 * SNAPSHOT_KEPT_SECONDS, "its end")
+        assert complete_steps(story.cluster, job, ["host0"]) == {2}
+        refusals.clear()
+        await story.until(lambda: 2 in story.steps(), 120, "the rescue")
+
+    tell(script, has_local_disks=True)
+
+
 def test_a_job_on_a_copy_of_the_bucket_takes_no_snapshot_away(refusals):  # noqa: F811
     """The copy's life comes first, and the real bucket is then put back as it was."""
 
