@@ -161,8 +161,9 @@ def test_a_disk_gives_what_can_be_read_of_it(harm, monkeypatch):
 def test_a_spill_folder_that_hangs_stops_no_snapshot(monkeypatch):
     async def script(cluster, history):
         def hang(folder, real=_Folder._is_ours):
-            assert cluster.loop.thread, "the event loop waits for the spill folder"
-            cluster.processes[f"agent@{folder.path.name}"].sleep(100)
+            is_off_the_loop.append(bool(cluster.loop.thread))
+            if cluster.loop.thread:
+                cluster.processes[f"agent@{folder.path.name}"].sleep(100)
             return real(folder)
 
         job = start(cluster, history, [SAVE, *[Action("snapshot", 1)] * 10, FOR_GOOD])
@@ -170,7 +171,9 @@ def test_a_spill_folder_that_hangs_stops_no_snapshot(monkeypatch):
         with monkeypatch.context() as patch:
             patch.setattr(_Folder, "_is_ours", hang)
             assert (await outcomes(job, 11))[1:] == ["held"] * 10
+        assert set(is_off_the_loop) == {True}
 
+    is_off_the_loop = []
     play(script, Shape(domains=3, hosts=2))
 
 
@@ -187,6 +190,22 @@ def test_an_agent_whose_key_is_refused_leaves_the_snapshot_on_the_disk_for_a_lat
         await require_step_2(story, host, 90)  # It waits a minute for the lost host.
 
     tell(script)
+
+
+def test_a_service_that_is_refused_for_its_wrong_clock_commits_the_parts_once_that_is_right(refusals):  # noqa: F811
+    async def script(story):
+        job = await hold_step_2(story)
+        story.cluster.power_off("host0")
+        refusals["host0"] = AuthenticationError("RequestTimeTooSkewed")
+        story.cluster.power_on("host0")
+        story.cluster.agent("host0")
+        await story.until(lambda: launches_on(story.cluster, "host0"), 5, "the search")
+        await story.until(lambda: not launches_on(story.cluster, "host0"), 2 * SNAPSHOT_KEPT_SECONDS, "its end")
+        assert complete_steps(story.cluster, job, ["host0"]) == {2}
+        refusals.clear()
+        await story.until(lambda: 2 in story.steps(), 120, "the rescue")
+
+    tell(script, has_local_disks=True)
 
 
 def test_a_job_on_a_copy_of_the_bucket_takes_no_snapshot_away(refusals):  # noqa: F811
