@@ -9,21 +9,36 @@ from simulation.programs import Action
 from simulation.serverless.story import tell
 
 
+async def delete_the_run_under_a_job(story, is_uploading, waits=True):
+    cluster, puts = story.cluster, []
+    await outcomes(job := story.job(Action("save"), Action("save", 20, waits=waits), save_deadline=30), 1)
+    await asyncio.sleep(10)
+    cluster.slow_mounts["host0"] = 1
+    cluster.storage_taps.append(lambda _, verb, name: verb == "put" and "/saves/" in name and puts.append(name))
+    await story.until(lambda: puts or not is_uploading, 60, "the upload")
+    await story.remove_run(by_hand=True)
+    return job
+
+
 @beside_a_control("is_uploading", False, True, reason="No record names what is uploaded after the removal.")
 def test_nothing_stays_of_a_run_that_is_deleted_by_hand_under_its_job(is_uploading):
     async def script(story):
-        cluster, puts = story.cluster, []
-        await outcomes(job := story.job(Action("save"), Action("save", 20), save_deadline=30), 1)
-        await asyncio.sleep(10)
-        cluster.slow_mounts["host0"] = 1
-        cluster.storage_taps.append(lambda _, verb, name: verb == "put" and "/saves/" in name and puts.append(name))
-        await story.until(lambda: puts or not is_uploading, 60, "the upload")
-        await story.remove_run(by_hand=True)
-        # A save that has been uploaded is in doubt for as long as its run is absent.
-        assert await job.changed.until(lambda: job.is_over, 120) or is_uploading
+        job = await delete_the_run_under_a_job(story, is_uploading)
+        # A save that has been uploaded is in doubt for as long as its run is absent, and this job waits with no limit.
+        assert await job.changed.until(lambda: job.is_over, 120) != is_uploading
+        assert job.outcomes.count("committed") == 1
         await asyncio.sleep(120)
-        left = [name for name in cluster.bucket.objects if "/saves/" in name]
+        left = [name for name in story.cluster.bucket.objects if "/saves/" in name]
         demand(not left, f"the bucket still has {left}")
+
+    tell(script, hosts=1)
+
+
+def test_a_job_that_closes_with_such_a_save_in_doubt_ends_with_an_error():
+    async def script(story):
+        job = await delete_the_run_under_a_job(story, is_uploading=True, waits=False)
+        assert await job.changed.until(lambda: job.is_over, 120)
+        assert job.outcomes == ["committed"] and "may or may not commit" in job.close_errors[0]
 
     tell(script, hosts=1)
 
