@@ -141,6 +141,7 @@ Any request can arrive after its caller has given up, or be carried out twice, a
 - [An import replaced a step that was committed during its upload](import-replaces-a-rescued-step.md)
 - [A server that stopped as a client connected logged a traceback](a-stopping-server-logs-a-traceback.md)
 - [In a folder or a bucket, `rm --lost` takes a step that was just retired for lost](rm-lost-takes-a-retired-step-for-lost-in-a-folder.md)
+- [A job overtook `flush` and `rewind`](a-job-overtakes-a-verb.md)
 
 ### A pin or a launch ended too soon, or never
 
@@ -198,6 +199,7 @@ A timer that runs out proves nothing. The judge may itself have been deaf, and t
 - [Another store at the same path deletes a held snapshot](another-store-at-the-path-deletes-the-parts.md)
 - [A host says that it has nothing while the parts lie on its disk](lingering-workers-hide-the-disks.md)
 - [One bad inode hides the whole local disk](one-bad-inode-hides-the-local-disk.md)
+- [A wrong date at an agent's start turned the local disks off](a-wrong-date-turns-the-disks-off.md)
 
 ### The minute was spent for nothing
 
@@ -460,6 +462,7 @@ An agent outlives its job and serves others, so its key, endpoint and access may
 - [An archive was written without the job's encryption and payer](archive-lacks-the-jobs-encryption.md)
 - [A hung job lent its expired key over a good one](an-expired-key-is-lent-over-a-good-one.md)
 - [A job's variables are ignored if an agent is still there](a-lingering-agent-ignores-the-jobs-variables.md)
+- [One `status` as root locked a run's owner out](status-as-root-locks-the-owner-out.md)
 
 ### A wait had no end, or no need
 
@@ -496,6 +499,7 @@ Keepalives, retries and new plans all passed for progress, and a dead job's open
 - [An agent's first upload waits four minutes for a silent request](a-first-upload-waits-four-minutes.md)
 - [Arenas were unlocked where the trainer waits](arenas-were-unlocked-where-the-trainer-waits.md)
 - [One hung disk stopped a restart](one-hung-disk-stops-a-restart.md)
+- [A job cannot start while its archive's mount hangs](a-hung-archive-stops-the-restart.md)
 
 ### Descriptors, threads or memory ran out
 
@@ -645,6 +649,7 @@ A handler can call the Checkpointer between any two instructions of another call
 - [Under `deepspeed` and `mpirun`, no worker can wait for the commit](a-launcher-hides-the-notice.md)
 - [An exit gave up on a commit that was under way](an-exit-gives-up-on-a-commit-under-way.md)
 - [After a handled SIGTERM, every restore raised](restores-fail-after-a-handled-sigterm.md)
+- [One job's notice counted for its neighbour too](one-jobs-notice-marks-its-neighbour.md)
 
 ### `close` misjudged how the program was ending
 
@@ -803,6 +808,7 @@ PyTorch has several meanings for one placement, and a tensor that the restore ma
 - [A plain tensor came back as a DTensor](plain-tensor-comes-back-sharded.md)
 - [Made tensors came back on another parameter's mesh](moments-on-the-wrong-mesh.md)
 - [An optimizer that is restored alone keeps its old sharding](a-lone-optimizer-keeps-its-old-sharding.md)
+- [Two kinds of JAX leaves could not be restored](two-jax-leaves-could-not-be-restored.md)
 
 ### A conversion changed a value
 
@@ -872,6 +878,8 @@ Our tests had followed our own recipes, while ordinary programs use hooks, callb
 - [torchtitan mixes a seed checkpoint with a diverged snapshot](a-seed-is-mixed-with-a-diverged-snapshot.md)
 - [A Transformers snapshot lacked the operations since the last log](a-transformers-snapshot-lacked-recent-operations.md)
 - [Lightning's hooks saw no optimizer states](lightning-s-hooks-saw-no-optimizer-states.md)
+- [A Transformers branch could not name its parent's best step](a-transformers-branch-could-not-name-its-parent-s-step.md)
+- [A DeepSpeed engine could not skip an optimizer that was not saved](an-engine-could-not-skip-its-optimizer.md)
 
 ### Master weights were left behind
 
@@ -919,6 +927,7 @@ Lightning lists folders to find "last" and a free name, and can save many states
 - [The step that stands for a program's own saves blocked later ones](lightning-placeholder-blocks-saves.md)
 - [Retention deleted the step of a pointer that was put back](lightning-put-back-step-is-retired.md)
 - [Lightning's "last" undid a rewind](lightnings-last-undid-a-rewind.md)
+- [A sharded Lightning job could not go on from a held snapshot](a-sharded-lightning-job-could-not-go-on-from-held.md)
 
 ### A resume lost its place in the data
 
@@ -952,6 +961,7 @@ A loader's state says neither whether it counts the last batch nor whether its p
 - [An older step does not say how many replicas shared a loader's rows](an-older-step-does-not-say-how-rows-were-shared.md)
 - [Accelerate's dispatching loader skips rows of a stream at a resume](accelerate-s-dispatcher-skips-rows-of-a-stream.md)
 - [After an outage, Lightning skipped the rest of an epoch](lightning-skipped-an-epoch-s-rest-after-an-outage.md)
+- [Lightning repeated or skipped rows under another accumulation](lightning-repeated-rows-under-another-accumulation.md)
 
 ### An import or an export assumed too much of a folder
 
@@ -1060,6 +1070,7 @@ Status, metrics and advice had been written for the usual case, apart from the r
 - [The advised way to give a backup up did not work](the-advice-to-give-a-backup-up-fails.md)
 - [The advice for giving a backup up failed beside an empty disk](the-advice-to-give-a-backup-up-lacks-force.md)
 - [`status --check` passed jobs that saved nothing](check-passes-a-job-that-saves-nothing.md)
+- [On a full folder, verbs called a live job silent](verbs-speak-for-a-leader-that-answers.md)
 
 ### No store can tell the two cases apart
 

@@ -57,3 +57,5 @@ Somebody who had written none of it read the manual, a rule or an excuse.
 - [The rules of 0.2.0, read a second time](the-rules-of-0.2.0-second-read.md)
 - [The excuses for little memory, read a second time](little-memory-second-read.md)
 - [Twins, renumbering and notices, read a second time](twins-renumbering-and-notices-second-read.md)
+- [The replaced tests of 0.3.0: a second read](replaced-tests-of-0.3.0-second-read.md)
+- [What no store can do](what-no-store-can-do.md)

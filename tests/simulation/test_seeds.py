@@ -63,6 +63,7 @@ def test_a_planted_bug_is_found_by_random_seeds(bug: str) -> None:
     assert is_found, how
 
 
+@pytest.mark.timeout(3600)
 @pytest.mark.parametrize("bug", SCRIPTED)
 def test_a_planted_bug_is_found_by_its_scripted_case(bug: str) -> None:
     is_found, how = hunt(bug, seeds=2000, jobs=2)
