@@ -2,7 +2,7 @@
 
 **Who found it.** A reviewer and two independent testers, each alone.
 
-**How it showed.** After `rewind RUN -- -2000`, the next commit deleted all daily steps that had led to that one. A `copy` of step 500 became the latest, a first save below 2000 was not refused, and Transformers could load the best step of the other history.
+**How it showed.** After `rewind RUN -- -2000`, the next commit deleted all daily steps that had led to that one. A `copy` of step 500 became the latest, a first save below 2000 was not refused, and Transformers could load the best step of the other history. Another tester found that a rewind to the latest step cost the higher daily steps from before a rollback.
 
 **Cause.** The rules compared the step's name, -2000, with the other steps as if it were its progress.
 

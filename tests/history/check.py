@@ -316,10 +316,16 @@ class _Judge(Model):
         run = restore.launch.run
         earlier = [each for each in reversed(self.changes_of(run)) if each.known < restore.began]
         again = (each for each in earlier if isinstance(each, Save) and each.step == got.step)
-        replacement = next((each for each in again if self.precedes(got, each)), None)
+        replacing = (each for each in again if not (restore.is_sound and _may_have_made_way_for(each)))
+        replacement = next((each for each in replacing if self.precedes(got, each)), None)
         if replacement or restore.is_sound or restore.launch.restores[restore.number] is not None:
             return replacement
         rewinds = (each for each in self.rewinds_of[run] if each.step == got.step and each.possible < at)
         causes: list[Change] = [got, *(each for each in rewinds if not self.precedes(each, got))]
         newer = [next((each for each in earlier if self.precedes(cause, each)), None) for cause in causes]
         return newer[-1] if all(newer) else None
+
+
+def _may_have_made_way_for(save: Save) -> bool:
+    """The run's last sound step makes way for a commit with NaNs that cannot be refused. Only "sound" still gets it."""
+    return save.has_nan and (save.is_snapshot or save.launch.overwrite)

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator
 
 from history.model import Model, Restore, Save, Violation
+from history.record import Launch
 
 WENT_BACK = "sound: restores that passed over a committed NaN"
 
@@ -22,6 +23,8 @@ def violations(model: Model) -> Iterator[Violation]:
                 yield Violation("sound", f"{restore} got {got or 'nothing'}, though {newest} was committed and sound")
             elif newest and not got and newest is sound[-1] and asked == newest.step:
                 yield Violation("sound", f"{restore} found nothing, though {newest} was the newest sound step")
+            elif restore.is_sound and not got and (left := _one_that_leaves_a_sound_step(model, restore, answer.at)):
+                yield Violation("sound", f"{restore} found nothing, though nobody has begun again since {left}")
 
 
 def figures(model: Model) -> Counter[str]:
@@ -33,6 +36,21 @@ def figures(model: Model) -> Counter[str]:
         counts["sound: restores"] += 1
         counts[WENT_BACK] += bool(saves) and saves[-1].has_nan and not all(each.has_nan for each in saves)
     return counts
+
+
+def _one_that_leaves_a_sound_step(model: Model, restore: Restore, at: float) -> Save | None:
+    """A run never loses its last sound step, even to a save of that number. Only a new beginning hides it."""
+
+    def has_resumed(launch: Launch) -> bool:
+        restores = (each for each in model.restores.values() if each.launch is launch and each.number == 0)
+        steps = [answer.step for each in restores for answer in each.answers]
+        is_whole = len(steps) == len(launch.hosts) and None not in steps
+        return is_whole and all(each.step >= steps[0] for each in saves if each.launch is launch)
+
+    saves = [each for each in model.saves_of[restore.launch.run] if each.possible < at]
+    beginners = [each for each in saves if each.launch.overwrite and not has_resumed(each.launch)]
+    sound = (each for each in reversed(saves) if not each.has_nan and each.known < restore.began)
+    return next((x for x in sound if all(y.launch is x.launch or model.precedes(y, x) for y in beginners)), None)
 
 
 def _last_writers_saves(model: Model, restore: Restore, at: float) -> list[Save]:

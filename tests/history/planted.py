@@ -95,7 +95,7 @@ BUGS = {
     "any-restore-will-do": Bug("fresh", "format/resuming.py", {"each.step <= step": "True"}),
     "stale-job-takes-over": Bug("fresh", "coordinator/records/rules/rewinds.py", {"commits >= STALE_COMMITS or": ""}),
     "sound-step-retired": Bug(
-        "sound", "coordinator/records/retention.py", {"run.checkpoints[-1].nans and": "False and"}
+        "sound", "coordinator/records/retention.py", {"to_spare(run) if any(": "to_spare(run) if False and any("}
     ),
     "retention-of-each-launch": Bug(
         "kept", "coordinator/records/retention.py", {"structs.replace(retention,": "structs.replace(Retention(),"}

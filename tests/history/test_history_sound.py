@@ -19,7 +19,19 @@ def ask_for_sound(story: Story) -> Story:
     return story.add(*(record.Restoring(len(story.launches) - 1, rank, 0) for rank in RANKS))
 
 
+def saved_again(nan_steps: list[int], overwrite: bool = True, resumes: bool = True) -> Story:
+    """A second launch saves step 2 again."""
+    story = Story().resume(2, overwrite).get(2) if resumes else Story().launch(overwrite=overwrite)
+    story.launches[1].nan_steps = nan_steps
+    return story.save(1, 2)
+
+
 STORIES = {
+    "the last sound step, which has made way": ("", ask_for_sound(saved_again([2])).get(2)),
+    "no step, though it should have": ("sound", ask_for_sound(saved_again([2])).get(None)),
+    "no step after a new beginning": ("", ask_for_sound(saved_again([2], resumes=False)).get(None)),
+    "one that has made way, by its number": ("latest", saved_again([2]).ask(2).get(2)),
+    "one that a plain save has replaced": ("latest", ask_for_sound(saved_again([2], overwrite=False)).get(2)),
     "the newest sound step": ("", ask_for_sound(diverged()).get(2)),
     "one that is committed meanwhile": ("", ask_for_sound(diverged()).save(0, 6).get(6)),
     "a step with a NaN": ("sound", ask_for_sound(diverged()).get(5)),

@@ -66,6 +66,9 @@ class Soundness:
         if launch and (tried[0] != tried[-1] or any(each.saved_step > new.step for each in before.checkpoints[-1:])):
             own = (each for each in self._history.restores if each.launch.job is launch.job and each.ended < math.inf)
             lowest = min(lowest, min((x.version.step if x.version else -math.inf for x in own), default=-math.inf))
+            # What was committed after the step that it has restored has not led to it either.
+            read = [self._ages[each.identity] for each in before.checkpoints if each.saved_step == lowest]
+            self._passed.update(x.identity for x in before.checkpoints if read and self._ages[x.identity] > read[0])
         self._passed.update(each.identity for each in before.checkpoints if each.saved_step > lowest)
 
     def _counts(self, checkpoint: Checkpoint, run: Run) -> bool:

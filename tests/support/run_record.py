@@ -45,7 +45,7 @@ class Writer:
         return self
 
     def finish(self, checkpoint: Checkpoint) -> None:
-        rules.commit_save(self._run, self._token, checkpoint, (), self._intent)
+        rules.commit_save(self._run, self._token, checkpoint, (), self._intent._replace(resumed=[self.points]))
 
 
 def steps_of(run: Run) -> list[int]:

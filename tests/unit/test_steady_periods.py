@@ -47,3 +47,12 @@ def test_a_wrong_calendar_leaves_steps_that_reach_days_back_and_at_most_twice_as
 ) -> None:
     for steps in list(kept_after_each(14, error, error))[6 * COMMITS_A_DAY :]:
         assert len(steps) <= 2 * COUNT and steps[-1] - steps[0] >= (COUNT - 2) * COMMITS_A_DAY
+
+
+def test_hosts_with_two_dates_that_take_turns_cost_no_earlier_day():
+    """The run trains only briefly each day, so no leader has seen the days pass."""
+    run = Run("main", retention=Retention(keep_last=1, keep_daily=7))
+    for step, day in enumerate([1, 2, 3, 4, 5, *[5, 6] * 4], 1):
+        run.checkpoints.append(Checkpoint(step, step, step, 1, 0, (), day * DAY + step, clock_jump=day * DAY))
+        run.checkpoints = retention.survivors(run)
+    assert [each.step for each in run.checkpoints] == [1, 2, 3, 4, 12, 13]

@@ -41,9 +41,9 @@ def test_a_restore_does_not_fail_a_save_that_every_rank_has_made(cluster: Cluste
         with holding(nodes, PUT) as upload:
             saves = job.begin(1)
             upload.wait()
-            assert job.restore_tensor(tensor_of(1))[0] is None
+            restored = in_background(lambda: job.restore_tensor(tensor_of(1)))
             time.sleep(2)
-        assert outcome_of(saves) == COMMITTED
+        assert outcome_of(saves) == COMMITTED and restored.result(PATIENCE)[0] == 1
 
 
 def test_overwrite_begins_a_run_again(healthy: Cluster) -> None:

@@ -16,7 +16,7 @@ HOUR = 3600
 
 @pytest.mark.parametrize(
     ("hours", "steps"),
-    [([0, 0, 0, 0, 0], [1, 6]), ([0, 50, 0, 50, 0], [1, 4, 5, 6]), ([0, 24, 48, 72, 96], [1, 4, 5, 6])],
+    [([0, 0, 0, 0, 0], [1, 6]), ([0, 50, 0, 50, 0], [1, 5, 6]), ([0, 24, 48, 72, 96], [1, 4, 5, 6])],
 )
 def test_a_clock_that_jumps_at_every_commit_wears_no_hourly_step_away(
     hours: list[int], steps: list[int], monkeypatch: pytest.MonkeyPatch

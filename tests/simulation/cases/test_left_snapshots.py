@@ -12,7 +12,7 @@ from simulation.cases.test_outages import change_leader, step_of
 from simulation.cases.test_snapshots import FOR_GOOD, MODEL, outcomes
 from simulation.cluster import Shape
 from simulation.local_disks import kill_all
-from simulation.programs import Action
+from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 
 HOSTS, SHAPE = ["host0", "host1"], Shape(domains=3, hosts=3, is_warm=False)
@@ -87,5 +87,21 @@ def test_the_commit_that_the_job_has_left_is_no_part_of_the_next_one_s_history()
         assert (await outcomes(job, 7))[-1] == "committed"
         listed = await call(cluster, ListSteps(MODEL.run), Steps)
         assert (listed.steps, list(listed.history)) == ([1, 2, 3, 5], [1, 5])
+
+    play(script, SHAPE)
+
+
+def test_a_commit_behind_a_restore_spares_both_the_latest_step_and_the_one_that_was_read(monkeypatch):
+    async def script(cluster, history):
+        old = Job(cluster, history, MODEL, Program([SNAPSHOT, FOR_GOOD], 1, keep_last=1))
+        await outcomes(old, 1)
+        old.kill()
+        delay_uploads(monkeypatch, {2: 2, 3: 2})
+        held, back = Action("restore", 0.5, is_held=True), Action("restore older", 0.5, step=1)
+        actions = [RESTORE, SNAPSHOT, held, Action("snapshot", 3), back, FOR_GOOD]
+        Job(cluster, history, MODEL, Program(actions, 1, keep_last=1, commit_every=0.01))
+        await asyncio.sleep(20)
+        assert [each.is_rescue for each in history.commits] == [True] * 3
+        assert (await call(cluster, ListSteps(MODEL.run), Steps)).steps == [1, 2, 3]
 
     play(script, SHAPE)
