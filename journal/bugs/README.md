@@ -559,6 +559,7 @@ Scaled-down tests hide limits on a message or a record, and work on the event lo
 - [The last sound step could go](the-last-sound-step-could-go.md)
 - [`keep_every` kept next to nothing of a job that takes snapshots](keep-every-kept-nothing-of-snapshots.md)
 - [`keep_every` stopped at 1,000 steps](keep-every-stopped-at-a-thousand-steps.md)
+- [Two dates in turn wore the daily checkpoints away](two-dates-in-turn-wore-the-dailies-away.md)
 
 ### A number was taken for an identity
 
