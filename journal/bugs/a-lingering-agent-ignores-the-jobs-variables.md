@@ -6,7 +6,7 @@ An independent tester found it, working from the manual alone.
 
 **Cause.** An agent took its variables once, from the worker that started it, and stays for five minutes after each job or reader.
 
-**Fix.** A worker's first message has its settings. An agent that a worker has started, and through which nobody saves, gives up its address if they differ from its own. The worker then starts another. The old one keeps its readers, commits what it holds, and exits. A service agent or a busy one keeps its settings, and the worker warns with the variable, both values and the remedy.
+**Fix.** A worker's first message has its settings. An agent that a worker has started, and through which nobody saves, gives up its address if they differ from its own. The worker then starts another. The old one commits what it holds, and [exits](a-replaced-agent-keeps-the-ports.md). A service agent or a busy one keeps its settings, and the worker warns with the variable, both values and the remedy.
 
 | Option | Why not |
 |---|---|

@@ -70,3 +70,33 @@ def test_a_link_local_address_is_the_last_resort(monkeypatch, interfaces, chosen
     monkeypatch.setattr(psutil, "net_if_stats", lambda: dict.fromkeys(interfaces, SimpleNamespace(isup=True)))
     monkeypatch.setattr(network, "_default_routes", lambda: ["v4if0", "eth0"])
     assert network.own_address() == chosen
+
+
+MAIN, OTHER, BRIDGE = "10.9.0.2", "10.9.0.77", "172.17.0.1"
+
+
+@pytest.mark.parametrize(
+    "story",
+    [
+        [(MAIN, "eth0", MAIN), (None, None, BRIDGE), (MAIN, "eth0", MAIN)],
+        [(MAIN, "eth0", MAIN), (None, None, BRIDGE), (OTHER, "eth0", OTHER)],
+        [(MAIN, None, MAIN), (None, None, BRIDGE), (MAIN, None, MAIN)],
+        [(None, None, BRIDGE), (MAIN, "eth0", MAIN)],
+        [(MAIN, "eth0", MAIN), (MAIN, "virbr0", MAIN), (MAIN, None, MAIN)],
+    ],
+    ids=["a flap", "a new lease", "no default route", "an early start", "only the route changes"],
+)
+def test_an_address_that_stands_in_is_left_for_a_better_one_and_no_other_is(monkeypatch, story):
+    """Each moment has the address of eth0, the interface of the default route, and where the agent should listen."""
+    interfaces, routes = {}, []
+    monkeypatch.delenv(network.ADDRESS_VARIABLE)
+    monkeypatch.setattr(network, "_addresses_by_interface", lambda: interfaces)
+    monkeypatch.setattr(network, "_default_routes", lambda: routes)
+    monkeypatch.setattr(network, "_is_gone", lambda address: [address] not in interfaces.values())
+    moves, address = network.Moves(network.own_address, has_servers=False), ""
+    for main, route, expected in story:
+        interfaces = {"virbr0": [BRIDGE]} | ({"eth0": [main]} if main else {})
+        routes = [route] if route else []
+        if not address or moves.is_outdated(address):
+            address = network.own_address()
+        assert address == expected and not moves.is_outdated(address)

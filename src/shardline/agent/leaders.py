@@ -52,6 +52,9 @@ class Leaders(Protocol):
     def may_claim(self, owner: Owner, is_service: bool, is_of_this_host: bool) -> bool:
         """Whether this agent should take what that launch has left. This never waits for the storage."""
 
+    def is_run_absent(self, name: LaunchId) -> bool:
+        """Whether the store was there at the last look, and had no record of that launch's run."""
+
     def forget_idle(self, warm_seconds: float) -> None: ...
 
     def hosts_a_coordinator(self) -> bool: ...
@@ -93,6 +96,9 @@ class StoresLeader:
     def may_claim(self, owner: Owner, is_service: bool, is_of_this_host: bool) -> bool:
         """Any agent with the token reaches the one leader, and can upload any part."""
         return True
+
+    def is_run_absent(self, name: LaunchId) -> bool:
+        return False
 
     def forget_idle(self, warm_seconds: float) -> None:
         pass
@@ -175,6 +181,9 @@ class HostedLeaders:
 
     def may_claim(self, owner: Owner, is_service: bool, is_of_this_host: bool) -> bool:
         return self._claims.allow(owner, is_service, is_of_this_host)
+
+    def is_run_absent(self, name: LaunchId) -> bool:
+        return name in self._following and self._following[name].follower.is_run_absent
 
     def _callers(self) -> Iterator[Caller]:
         for name, each in self._following.items():

@@ -26,7 +26,7 @@ from shardline.agent.terms import Terms
 from shardline.copying.archive import Archive
 from shardline.daemon.serving import LogFormat, begin_logging, run_server
 from shardline.errors import InvalidInputError, ShardlineError, UnavailableError
-from shardline.hosting.network import LOOPBACK, is_outdated
+from shardline.hosting.network import LOOPBACK, Moves
 from shardline.hosting.offices import Offices
 from shardline.objects.address import has_servers, is_folder
 from shardline.objects.interface import Objects
@@ -126,9 +126,10 @@ def run_agent(store: str, host: str, settings: Settings, rack: str | None = None
     role.limit_memory(budget, is_bucket)
     role.tell_of_commits(strays.note_commit)
     keep_buffers_within(role.left_for_buffers)
+    moves = Moves(lambda: address_for_peers(store), has_servers(store))
 
     async def has_moved_from(address: str) -> bool:
-        return await asyncio.to_thread(is_outdated, parse_address(address)[0], lambda: address_for_peers(store))
+        return await asyncio.to_thread(moves.is_outdated, parse_address(address)[0])
 
     if peer_ports != "off":
         role.follow_address(lambda: listen_for_peers(store, peer_ports, former), has_moved_from)

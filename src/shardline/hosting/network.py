@@ -31,11 +31,36 @@ def own_address() -> str:
     return min(found, key=_is_link_local, default=LOOPBACK)
 
 
-def is_outdated(address: str, choose: Callable[[], str]) -> bool:
-    """Whether to move from that address to the one that `choose` gives. One that still works is kept."""
-    with contextlib.suppress(ShardlineError, OSError):
-        return (address == LOOPBACK or _is_gone(address)) and choose() != address
-    return False
+class Moves:
+    """Says when an agent leaves an address. One that works is kept, unless it only stands in for a better one."""
+
+    def __init__(self, choose: Callable[[], str], has_servers: bool) -> None:
+        self._choose = choose
+        self._wants_a_route = not (has_servers or os.environ.get(ADDRESS_VARIABLE))
+        self._first = ""
+        self._routed: set[str] = set()
+        """Those that were chosen while their interface had a default route."""
+
+    def is_outdated(self, address: str) -> bool:
+        """Whether to move from that address to the one that `choose` gives."""
+        if not self._first and address != LOOPBACK:
+            self._first = address
+        with contextlib.suppress(ShardlineError, OSError):
+            if address == LOOPBACK or _is_gone(address):
+                return self._choose() != address
+            if address == self._first and (address in self._routed or not self._wants_a_route):
+                return False
+            chosen = self._choose()
+            if self._wants_a_route and _has_default_route(chosen):
+                self._routed.add(chosen)
+            is_better = chosen == self._first or (chosen in self._routed and address not in self._routed)
+            return is_better and chosen != address
+        return False
+
+
+def _has_default_route(address: str) -> bool:
+    addresses = _addresses_by_interface()
+    return any(address in addresses.get(name, ()) for name in _default_routes() if name != "lo")
 
 
 def _is_gone(address: str) -> bool:

@@ -34,16 +34,20 @@ def test_an_idle_agent_commits_what_it_holds_and_makes_way_for_a_job_with_other_
     eventually(lambda: has_exited(first))
 
 
-def test_a_reader_keeps_its_agent_and_does_not_decide_a_job_s_settings(folder, tmp_path, monkeypatch, caplog):
+def test_a_reader_moves_to_the_job_s_agent_and_does_not_decide_a_job_s_settings(folder, tmp_path, monkeypatch, caplog):
     with folder.launch("run", 1) as job:
         job.commit(1)
     with folder.launch("run", 1, read_only=True) as reader:
+        first = folder.agent("host-0")
         monkeypatch.setenv("SHARDLINE_LOCAL_DIR", str(local := tmp_path / "local"))
         with folder.launch("run", 1) as job:
             job.restore_tensor(tensor_of(0))
             assert snapshot(job, 2) == {"held"}
             eventually(lambda: written_steps(local) == [2])
             assert reader.restore_tensor(tensor_of(0))[0] in (1, 2)
+            eventually(lambda: has_exited(first))  # It would keep the ports.
+            assert snapshot(job, 3) == {"held"}
+            assert reader.restore_tensor(tensor_of(0))[0] in (1, 2, 3)
     assert "its own settings" not in caplog.text
 
 

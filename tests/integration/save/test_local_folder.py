@@ -13,6 +13,8 @@ from harness import PATIENCE, eventually, tensor_of
 from hosted import Hosted
 
 from integration.save.test_notice import job
+from integration.save.test_service_agent import has_exited
+from integration.save.test_snapshots import crashing, snapshot
 from shardline.agent.save import files
 
 
@@ -81,6 +83,39 @@ def test_the_job_s_log_says_once_that_the_folder_takes_no_snapshot(tmp_path, cap
             assert launch.ranks[0].snapshot(step, {"w": tensor_of(step)}).wait(PATIENCE).status == "held"
             eventually(lambda: "SHARDLINE_LOCAL_DIR" in caplog.text)
     assert caplog.text.count("SHARDLINE_LOCAL_DIR") == 1
+
+
+def test_a_reader_that_comes_first_has_its_agent_commit_what_the_folder_holds(tmp_path):
+    local = tmp_path / "local"
+    with Hosted(str(tmp_path / "store"), tmp_path / "logs", SHARDLINE_LOCAL_DIR=str(local)) as store:
+        with job(store, "a") as (worker,):
+            eventually(lambda: written_steps(local) == [3])
+            os.kill(agent := store.agent("a"), signal.SIGSTOP)
+            worker.kill()
+            worker.wait()
+            os.kill(agent, signal.SIGKILL)
+        with store.launch("run", 1, read_only=True) as reader:
+            assert reader.restore_tensor(tensor_of(3))[0] == 3
+        said = (tmp_path / "logs" / "agent-host-0.log").read_text()
+    assert said.count("Hosting a coordinator") == 1, "The reader gave up waiting for a leader, and hosted its own."
+
+
+def test_a_stop_after_a_later_job_spills_the_snapshot_of_an_absent_run_and_does_not_wait_for_it(tmp_path):
+    run, away = tmp_path / "store" / "run", tmp_path / "away"
+    with Hosted(str(run.parent), tmp_path / "logs", SHARDLINE_SPILL_DIR=str(tmp_path / "spill")) as store:
+        with crashing(store.launch("run", 1)) as first:
+            first.commit(1)
+            assert snapshot(first, 2) == {"held"}
+            run.rename(away)
+        for step in 1, 2:  # The second agent finds what the first has spilled.
+            with store.launch("other", 1) as later:
+                later.commit(step)
+            os.kill(agent := store.agent("host-0"), signal.SIGTERM)
+            eventually(lambda agent=agent: has_exited(agent))
+        away.rename(run)
+        with store.launch("run", 1) as restart:
+            step, restored = restart.restore_tensor(tensor_of(0))
+        assert step == 2 and np.array_equal(restored, tensor_of(2))
 
 
 def written_steps(local):
