@@ -5,7 +5,7 @@
 **The rules.** They are in `format/history.py`.
 
 1. A commit records its *line*, which is a stretch of work in which the saved steps only rise. `Run.forks` says where each line has left another. A step is only a name: progress is `saved_step`, and nothing is newer than what it has led to.
-2. Only a rewind abandons. It abandons what has led to the step that it leaves or has come of its target, and brings back what has led to its target.
+2. Only a rewind abandons. It abandons what has led to the step that it leaves or [was committed after its target](bugs/a-rewind-left-a-mistaken-job-the-daily.md), and brings back what has led to its target.
 3. A commit never replaces what must stay. A kept step that a rewind has passed, and the last sound step, make way.
 
 | Option | Why not |

@@ -36,6 +36,8 @@ class Story:
         """Of `passed`, those that were kept, and lay above the step of a rewind."""
         self.unpromised = set[int]()
         """What a save has replaced, or a commit has found passed. The manual lets those go."""
+        self.successors = set[int]()
+        """The last of each day among what the last commit has found listed and not passed."""
         self.start()
 
     @property
@@ -72,8 +74,17 @@ class Story:
     def begin_again(self) -> None:
         self.start(overwrite=True, restores=False)
 
-    def commit(self) -> None:
-        self.sequence, self.now = self.sequence + 1, self.now + self.draw.choice((60, DAY))
+    def stray(self) -> None:
+        """Other work forks within the hour, and the operator goes back to where the run had been."""
+        true = self.run.checkpoints[-1].identity
+        for _ in range(2):
+            self.draw.choice((self.roll_back, self.begin_again))()
+            self.commit(60)
+        if back := [each for each in self.run.checkpoints if each.identity == true]:
+            self.rewind(back[0])
+
+    def commit(self, seconds: float | None = None) -> None:
+        self.sequence, self.now = self.sequence + 1, self.now + (seconds or self.draw.choice((60, DAY)))
         step, launch = (self.at.saved_step if self.at else 0) + self.draw.choice((1, 1, 2)), self.run.launches[-1]
         attempt = Attempt(step, 0, launch.restores, is_snapshot=self.draw.random() < 0.5)
         manifest, nans = (Segment(next(self.ids), 1, 1, 0),), NaNs.among(["w"] * (self.draw.random() < 0.25))
@@ -86,7 +97,9 @@ class Story:
             assert old and ("only sound step" in str(error) or old.identity not in self.must_make_way)
             self.start()
             return
+        standing = identities(self.run) - self.passed | {new.identity}
         self.entry.run, self.made[new.identity] = trial, new
+        self.successors = {*{x.committed_at // DAY: key for key, x in self.made.items() if key in standing}.values()}
         self.parents[new.identity], self.at = self.at.identity if self.at else 0, new
         self.unpromised |= self.passed
         if old:
@@ -105,12 +118,12 @@ class Story:
         rules.set_kept(self.run, chosen.step, False)
         self.kept.discard(chosen.identity)
 
-    def rewind(self) -> None:
+    def rewind(self, target: Checkpoint | None = None) -> None:
         negative = [each for each in self.run.checkpoints if each.step < 0 and self.draw.random() < 0.5]
-        target, left = self.draw.choice(negative or self.run.checkpoints), self.run.checkpoints[-1]
+        target, left = target or self.draw.choice(negative or self.run.checkpoints), self.run.checkpoints[-1]
         above = {x.identity for x in self.run.checkpoints if x.step > target.saved_step and x.identity in self.kept}
         self.passed |= {*self.ancestry(left.identity), *above}
-        self.passed |= {each for each in self.made if target.identity in self.ancestry(each)}
+        self.passed |= {each for each in self.made if each > target.identity}  # identities rise with time
         self.passed -= {*self.ancestry(target.identity)}
         self.must_make_way = (self.must_make_way | above) & self.passed
         rules.rewind(self.run, target.step, overwrite=True)
@@ -135,6 +148,7 @@ class Story:
         gone = (each for each in self.backup.checkpoints if each.identity not in identities(self.run))
         for old in [x for x in gone if x.saved_step < latest.saved_step and not rules.find_step(self.run, x.step)][:1]:
             self.entry.run = self._send(self.backup, self.run, "copy", old.step)
+            self.unpromised.add(old.identity)  # retention has let it go once, and a late copy counts as the oldest
             assert self.run.checkpoints[-1] == latest, "an old copy has become the latest"
 
     def move(self) -> None:
@@ -149,7 +163,7 @@ class Story:
             self.commit()
         steps = {self.made[each].step for each in set(self.made) - made - unseen}
         self.unpromised |= {each for each in unseen if self.made[each].step in steps}
-        self.entry = forks.merge(self.entry, hidden)
+        self.entry, self.successors = forks.merge(self.entry, hidden), set()
         self.start()
 
     def _send(self, source: Run, target: Run, purpose, step: int | None) -> Run:
