@@ -22,7 +22,7 @@ def train(steps, **options):
         assert (await outcomes(job, steps))[1:] == ["held"] * (steps - 1)
         await asyncio.sleep(10)
         assert not any(each.is_rescue for each in history.commits)
-        (news,) = {each.view.snapshot_commit.warnings for each in launches_on(cluster, "host0")}
+        (news,) = {(last := each.view.snapshot_commit) and last.warnings for each in launches_on(cluster, "host0")}
         result.extend([[each.attempt.step for each in history.commits], news])
 
     result = []
@@ -32,6 +32,10 @@ def train(steps, **options):
 
 def test_each_multiple_is_committed():
     assert train(17, keep_every=5) == [[1, 5, 10, 15], ()]
+
+
+def test_with_1_the_timer_alone_decides():
+    assert train(17, keep_every=1, commit_every=600) == [[1], None]
 
 
 def test_a_multiple_takes_the_place_of_the_timer_s_commit(monkeypatch):
