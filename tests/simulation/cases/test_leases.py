@@ -152,6 +152,17 @@ def test_with_no_reader_the_room_comes_back_within_seconds_though_the_job_has_en
     tell(script)
 
 
+@pytest.mark.parametrize("hosts", [["host0"], ["host0", "host1"]])
+def test_the_room_comes_back_though_a_new_job_begins_every_two_seconds(hosts):
+    async def script(story):
+        for host in hosts * (20 // len(hosts)):
+            await story.finish(story.job(Action("restore"), Action("save"), hosts=[host], keep_last=1))
+            await asyncio.sleep(2)
+            assert count_saves(story) <= 4
+
+    tell(script)
+
+
 def test_it_is_spared_if_the_only_leader_that_knew_dies_on_full_storage():
     async def script(story):
         start_job(story, first_pause=9999)
