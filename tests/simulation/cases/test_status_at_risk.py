@@ -54,6 +54,21 @@ def test_a_job_whose_hosts_do_not_reach_their_leader_is_at_risk(cut_off):
     play(script, SHAPE)
 
 
+def test_a_job_is_not_at_risk_for_the_lost_host_of_a_launch_that_has_only_restored():
+    async def script(story):
+        story.job(*[Action("save", 5)] * 99, hosts=["host0"])
+        await asyncio.sleep(10)
+        story.job(Action("restore"), Action("restore", 9999), hosts=["host1"])
+        await asyncio.sleep(10)
+        story.cluster.power_off("host1")
+        for _ in range(15):
+            await asyncio.sleep(5)
+            (run,) = (await story.operator.run(lambda router: router.call(GetStatus(), Status), NEAR_DESK)).runs
+            assert not run.risks
+
+    tell(script)
+
+
 def test_a_job_that_skips_every_snapshot_is_at_risk(monkeypatch):
     async def never(*_):
         pass
