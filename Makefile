@@ -72,9 +72,9 @@ rest-real:
 	.ci/get-npm-program $(BIN) azurite-blob azurite@3.35.0 2026-12-01
 	$(BIN)/pytest $(IN_TURN) --numprocesses $(JOBS) --maxprocesses 16 -m real
 
-# The simulator's time is virtual, so it can take the cores that the other tests leave idle, and give way to them.
+# At a lower priority these would get no core for minutes on a small machine, and run into their time limits.
 rest-simulated:
-	chrt --idle 0 $(BIN)/pytest $(IN_TURN) --numprocesses $$((($(JOBS) * 3 + 1) / 4)) -m simulated tests/simulation
+	$(BIN)/pytest $(IN_TURN) --numprocesses $$((($(JOBS) * 3 + 1) / 4)) -m simulated tests/simulation
 
 # The trainers bring many packages, so they get an environment of their own. Each of these tests runs several ranks.
 test-trainers: trainers-oldest
@@ -107,6 +107,7 @@ test-large: $(LARGE)/installed
 large-real:
 	$(LARGE_PYTEST) $(IN_TURN) --numprocesses $$(($(JOBS) < 6 ? 1 : $(JOBS) / 6)) -m large tests/history
 
+# The simulator's time is virtual, so it can take the cores that those leave idle, and give way to them.
 large-simulated:
 	chrt --idle 0 $(LARGE_PYTEST) $(IN_TURN) --numprocesses $$((($(JOBS) + 1) / 2)) -m large tests/simulation
 

@@ -194,7 +194,14 @@ _BREACHES = {
     ),
     "agents-time-a-snapshot-out": (
         "test_a_held_snapshot_outlasts_full_disks[True-False]",
-        Bug("assert", "agent/launch.py", {"self._seconds_refused < self": "clock.now() - left < self"}),
+        Bug(
+            "assert",
+            "agent/launch.py",
+            {
+                "self._seconds_refused < self": "clock.now() - left < self",
+                "return self._has_finished and self._has_snapshots()": "return False",  # or it would keep its files
+            },
+        ),
     ),
     "shut-out-holders-get-for-ever": (
         "test_holders_that_call_but_reach_no_node_get_five_minutes",

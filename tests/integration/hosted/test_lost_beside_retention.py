@@ -14,7 +14,7 @@ from shardline.runtime.tasks import in_thread
 
 @pytest.mark.parametrize("keep_last", [3, 2])
 def test_an_intact_step_is_not_removed_as_lost(store, keep_last, monkeypatch):
-    monkeypatch.setattr("shardline.coordinator.run.coordinator._LOOK_SECONDS", 3600.0)  # the verb ends before its look
+    monkeypatch.setattr("shardline.coordinator.run.coordinator.LOOK_SECONDS", 3600.0)  # the verb ends before its look
     require_lost, removed = RunHandlers._require_lost, []
 
     def commit():
