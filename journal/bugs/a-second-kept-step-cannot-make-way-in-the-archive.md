@@ -13,3 +13,5 @@ The second kept step becomes -2000 in the store, and stays 2000 in the archive. 
 **Cause.** `follow` in `format/renumbering.py` gives up if the source's new number is taken here.
 
 **Likely fix.** Whatever has that number, and is no longer in the source, first moves on to `free_number`. `catalog/forks.py` calls `follow` too, and its merge must give the same result in either order.
+
+**Test.** An expected failure in `tests/unit/test_kept_after_a_rewind.py`.

@@ -11,4 +11,6 @@ The tester saw three more cases once each. A gained entry is dropped if no other
 
 **Cause.** In `jax/tree.py`, `_note_of` gives a key no place, so `Grown.can_make_leaf` cannot make one. `Grown.__init__` walks the root with `_node`, as a node whose keys are fixed.
 
-**Likely fix.** A key's note has its generator and its place, from which `_blank` makes a struct. A root that is a plain list or tuple is walked like any other.
+**Likely fix.** A key's note has its place beside its dtype, from which `_blank` makes a struct. A root that is a plain list or tuple is walked like any other.
+
+**Test.** `test_any_list_gets_the_items_that_it_had_gained` in `tests/trainers/test_jax_leaves.py` is expected to fail for both lists.

@@ -4,7 +4,7 @@ Two independent testers found these on real processes, one trying the core and o
 
 ## To repeat them
 
-Give each host a FUSE mount of its own of the store's folder, with no cache. Debian's `bindfs -f -o entry_timeout=0,attr_timeout=0` does. SIGSTOP to its daemon makes that mount hang, as a hard NFS or Lustre mount would, though those were not tried. In each control the daemon gets SIGKILL, so that calls fail at once. The job takes a snapshot each second, and the fault begins once three have been held. Each case broke in two runs of two.
+Give each host a FUSE mount of its own of the store's folder, with no cache. Debian's `bindfs -f --multithreaded -o entry_timeout=0,attr_timeout=0` does. The tester put the files `.shardline-trusts-fuse` and `.shardline-trusts-fuse.bindfs` in the store, so that several hosts may share it. SIGSTOP to its daemon makes that mount hang, as a hard NFS or Lustre mount would, though those were not tried. In each control the daemon gets SIGKILL, so that calls fail at once. The job takes a snapshot each second, and the fault begins once three have been held. Each case broke in two runs of two.
 
 | Case | Steps | What happens | Control |
 |---|---|---|---|
@@ -17,7 +17,7 @@ Give each host a FUSE mount of its own of the store's folder, with no cache. Deb
 
 These come from reading, but for the stacks of the last case.
 
-Three share a root. `Folder._do` in `objects/folder.py` runs each call through `in_thread` in `runtime/tasks.py`. A cancelled `in_thread` waits for its thread, which may be using the caller's buffers. So no cancellation and no `asyncio.timeout` around a call of `Folder` bounds anything. The simulator's storage can be cancelled at once, so it cannot show this.
+They share a root. `Folder._do` in `objects/folder.py` runs each call through `in_thread` in `runtime/tasks.py`. A cancelled `in_thread` waits for its thread, which may be using the caller's buffers. So no cancellation and no `asyncio.timeout` around a call of `Folder` bounds anything. The simulator's storage can be cancelled at once, so its storms cannot show this.
 
 - **The leader's mount.** The host never leaves its deposed leader. In `hosting/follower.py`, `_seek_better` is in `_run_log.newest()`. `_hear_of_successor` returns the new seat, but `first_of` in `run` then waits for `_seek_better` to end.
 - **A restart.** The leader does not call itself stuck for 60 s, so the new agent knocks (`_reach`). `keep_door` in `hosting/door.py` looks for the proof in its hung mount, and sends keepalives with no bound meanwhile. It gives `sending_keepalives` no `is_stuck`, as `coordinator/run/coordinator.py` does. The caller watches nothing else, so it misses the takeover. Readers knock in the same way.
@@ -32,3 +32,7 @@ Three share a root. `Folder._do` in `objects/folder.py` runs each call through `
 - No call to a mount runs on the caller's thread. [The archive's address](a-hung-archive-stops-the-restart.md) shows one way.
 
 The same root should stop an agent that gets SIGTERM while its mount hangs (`Offices.close`), and so break the bound of `shardline run`. It should also strike in `_seek_quicker`, and on a hung host whose leader changes for another reason. `lightning/files.py` calls `realpath` too. None of those was run.
+
+## Tests
+
+`tests/unit/test_hung_mounts.py` has expected failures for the cancelled call, the shared pool and the caller's thread. `tests/simulation/cases/test_lost_mounts.py` has one for the restart, which shows only if the simulated storage cannot be cancelled either.

@@ -7,3 +7,5 @@ An independent tester of the operator's tools found it, in two runs of two. It i
 **Cause.** In `coordinator/election/identity.py`, `_has_an_unshared_catalog` keeps this coordinator from leading, since the nodes name another catalog. The verb reaches `move_to_copy`, which acts only if `_may_be_a_copy`, and that is never so for SQLite.
 
 **Likely fix.** `move_to_copy` also lifts this refusal, once no other coordinator serves. At the least, the error should advise an empty folder.
+
+**Test.** An expected failure in `tests/integration/security/test_strangers.py`.

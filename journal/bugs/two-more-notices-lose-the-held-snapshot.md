@@ -12,3 +12,5 @@ The process dies at once, and the store has only step 1. With a plain SIGTERM bo
 **Cause.** faulthandler puts the default handler back and raises the signal again. Since [a writer stands before any handler](a-foreign-handler-hides-the-notice.md), `pass_on` in `native/notice.c` tells the agent first, but it waits for nothing. torchrun has no handler for SIGUSR1, so the exit at which Shardline waits never runs.
 
 **Likely fix.** If `pass_on` kept SIGTERM blocked, it could see that the program's handler has put the default back, and wait as `on_notice` does. faulthandler asks for `SA_NODEFER`, so its signal arrives within the handler now. Within torchrun, Shardline would have to handle each fatal signal that torchrun does not. `shardline run` or a service agent should cover both today.
+
+**Test.** `test_a_death_by_any_notice_waits_for_the_commit` in `tests/integration/save/test_notice.py` is expected to fail for both.

@@ -26,6 +26,8 @@ if how == "handler before":
     signal.signal(signal.SIGTERM, own_handler)
 if how == "native handler":  # As JAX's does, it only notes the signal.
     faulthandler.register(signal.SIGTERM, os.open(os.devnull, os.O_WRONLY))
+if how == "handler raises again":
+    faulthandler.register(signal.SIGTERM, os.open(os.devnull, os.O_WRONLY), chain=True)
 if how == "ignores":
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
 with Checkpointer(store, "run", rank=rank, world_size=size, launch="first", host=host, **options) as ckpt:

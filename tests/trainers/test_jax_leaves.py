@@ -19,6 +19,7 @@ from flax import linen, nnx
 from flax.training.train_state import TrainState
 from harness import COMMITTED, PATIENCE, Cluster
 from jax.sharding import Mesh, NamedSharding, PartitionSpec
+from open_bugs import beside_a_control, demand
 
 from shardline import InvalidInputError, NotFoundError, PerRank
 from shardline.jax import Checkpointer, saving
@@ -312,3 +313,24 @@ def test_a_restore_says_what_has_no_place_yet(
     assert ckpt.restore({"step": 0, "best": at_first}) == (1, {"step": 1, "best": at_first})
     (warning,) = caplog.messages
     assert warning.startswith("'best") and "and 0 more were saved, but" in warning
+
+
+def test_a_key_gets_another_generator_only_with_cast(ckpt: Checkpointer) -> None:
+    ckpt.commit(1, saved := {"key": jax.random.key(1, impl="rbg")})
+    like = {"key": jax.random.key(0, impl="unsafe_rbg")}
+    with pytest.raises(InvalidInputError, match="saved as key<rbg>"):
+        ckpt.restore(like)
+    with pytest.raises(InvalidInputError, match="saved as key<rbg>"):
+        ckpt.restore({"new": like["key"]}, rename={"key": "new"})
+    assert_same(ckpt.restore(like, cast=True)[1], {"key": jax.random.key(1, impl="unsafe_rbg")})
+    assert_same(ckpt.restore({"key": jax.random.key(0, impl="rbg")})[1], saved)
+
+
+@beside_a_control("kind", "arrays", "keys", "root", reason="journal/bugs/jax-drops-some-gained-entries.md")
+def test_any_list_gets_the_items_that_it_had_gained(ckpt: Checkpointer, kind: str) -> None:
+    def tree(length: int) -> Any:
+        items = [jax.random.key(n) if kind == "keys" else jnp.ones(2) for n in range(length)]
+        return items if kind == "root" else {"items": items}
+
+    ckpt.commit(1, tree(3))
+    demand(len(jax.tree.leaves(ckpt.restore(tree(1))[1])) == 3, "the list has kept the length that `like` has")

@@ -2,6 +2,7 @@
 
 import multiprocessing
 import os
+import shutil
 from contextlib import closing
 
 import torch
@@ -22,18 +23,45 @@ class Model(torch.nn.Linear):
         return {"loss": super().forward(rows).square().mean()}
 
 
-def train(run, steps, source, options):
+def trainer_of(run, steps, options, **best):
     del os.environ["LOCAL_RANK"]
-    best = {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2, "load_best_model_at_end": True}
+    best |= {"eval_strategy": "steps", "eval_steps": 2, "save_steps": 2, "load_best_model_at_end": True}
     args = transformers.TrainingArguments(run, max_steps=steps, report_to=[], use_cpu=True, disable_tqdm=True, **best)
     rows = [{"rows": torch.ones(2)}] * 32
     place = {"store": os.environ["STORE"], "run": run, "options": options}
-    return Trainer(Model(2, 1), args, train_dataset=rows, eval_dataset=rows, **place).train(source).global_step
+    return Trainer(Model(2, 1), args, train_dataset=rows, eval_dataset=rows, **place)
+
+
+def train(run, steps, source, options):
+    return trainer_of(run, steps, options).train(source).global_step
 
 
 def test_a_transformers_branch_may_name_its_parent_s_best_step(job):
     job(train, "base", 2, True, {})
     assert job(train, "branch", 4, 2, {"start_from": ("base", 2)}) == 4
+
+
+def train_past_the_best(run, steps, options):
+    """The loss falls, so the first save stays the best. Its folder goes, as with its host."""
+    trainer = trainer_of(run, steps, options, metric_for_best_model="loss", greater_is_better=True)
+    trainer.train(True)
+    shutil.rmtree(run)
+    return trainer.state.best_global_step, trainer.model.weight.tolist()
+
+
+def test_a_transformers_branch_ends_with_its_parent_s_best_weights_unless_those_are_replaced(job):
+    best, branch = job(train_past_the_best, "base", 4, {}), {"start_from": ("base", 4)}
+    assert best[0] == 2
+    assert job(train_past_the_best, "branch", 6, branch) == best
+
+    others = job(begin_again, "base", 2)
+    assert job(train_past_the_best, "branch", 8, branch)[1] not in (best[1], others)
+
+
+def begin_again(run, steps):
+    (trainer := trainer_of(run, steps, {"overwrite": True})).model.weight.data += 1
+    trainer.train()
+    return trainer.model.weight.tolist()
 
 
 def resume_from_held(steps):

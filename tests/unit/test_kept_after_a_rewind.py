@@ -1,11 +1,12 @@
 """No rewind lets a job replace a kept step."""
 
 import pytest
+from open_bugs import beside_a_control, demand
 
 from shardline.coordinator.records import rules
 from shardline.errors import RefusedError
 from shardline.format.records import Attempt, Checkpoint, ResumePoint, Run
-from shardline.format.renumbering import free_number
+from shardline.format.renumbering import follow, free_number
 from unit.test_removal_rules import join, train
 
 
@@ -60,3 +61,16 @@ def test_one_that_no_rewind_has_gone_past_keeps_its_number() -> None:
 )
 def test_the_new_number_is_free(step: int, taken: list[int], number: int) -> None:
     assert free_number(step, [step, *taken]) == number
+
+
+@beside_a_control("older", -4, -3, reason="journal/bugs/a-second-kept-step-cannot-make-way-in-the-archive.md")
+def test_an_archive_follows_a_step_that_has_made_way_whatever_else_it_has(older: int) -> None:
+    archive = Run("run")
+    archive.checkpoints = [
+        Checkpoint(1, older, 1, 1, 1, (), original=11, saved_as=3),
+        Checkpoint(2, 3, 1, 1, 1, (), original=12),
+    ]
+    follow(archive, [(12, -3)])
+    steps = {each.identity: each.step for each in archive.checkpoints}
+    assert len(set(steps.values())) == 2
+    demand(steps[12] == -3, "the step has kept its number, so the archive refuses the new one")

@@ -18,6 +18,7 @@ from shardline.cli.options import Json, Match, Run, Step, Store, Timeout, matche
 from shardline.cli.output import naming_left_out, progress_bar, say
 from shardline.errors import InvalidInputError, NotFoundError
 from shardline.plan.boxes import Tensor
+from shardline.protocol.query_api import ListSteps, Steps
 from shardline.runtime.files import make_durable_directory, sync_directory
 
 
@@ -101,21 +102,35 @@ def export(
 def _template(
     like: Path | None, store: str, run: str, step: int | None, timeout: float
 ) -> Iterator[hugging_face.Template]:
-    """Only an import has side files. That is this step, or the one with which the run began."""
+    """Only an import has side files. That is this step, or the nearest before it that has any."""
     if like:
         yield hugging_face.template_in(like.expanduser())
         return
-    admin = Admin(store, timeout=timeout)
-    for each in (step, min(each.step for each in admin.checkpoints(run))):
+    for each in _steps_back_from(step, Admin(store, timeout=timeout), run):
         with tempfile.TemporaryDirectory() as scratch:
-            with exporting(store, run, each, timeout, lambda *_: None) as exporter:
+            template = None
+            with (
+                contextlib.suppress(NotFoundError),  # A live job may have retired it.
+                exporting(store, run, each, timeout) as exporter,
+            ):
                 template = hugging_face.template_kept_by(exporter, Path(scratch))
             if template:
                 yield template
                 return
     raise InvalidInputError(
-        f"Neither this step nor the oldest of run {run!r} has a config.json. Name the model's folder with --like."
+        f"Neither this step nor an earlier one of run {run!r} has a config.json. Name the model's folder with --like."
     )
+
+
+def _steps_back_from(step: int | None, admin: Admin, run: str) -> Iterator[int | None]:
+    """Yield the step, and then those before it. One that a rewind has gone past has led only to others like it."""
+    yield step
+    own = admin.find(run, step)
+    left = admin.converse(lambda leader: leader.call(ListSteps(run), Steps)).left
+    saved_as = {each.step: each.step if each.saved_as is None else each.saved_as for each in admin.checkpoints(run)}
+    for each in sorted(saved_as, key=saved_as.__getitem__, reverse=True):
+        if saved_as[each] < own.saved_step and (each not in left or own.step in left):
+            yield each
 
 
 def _named(

@@ -9,7 +9,7 @@ import typer
 from shardline.admin.client import Admin
 from shardline.cli.options import Json, Store, Timeout
 from shardline.cli.output import say
-from shardline.errors import RefusedError
+from shardline.errors import RefusedError, UnavailableError
 from shardline.protocol.operator_api import Recovered
 
 
@@ -44,8 +44,20 @@ def recover(
             raise RefusedError("Nothing was changed, since recovery would now delete other checkpoints. Run it again.")
     if not dry_run:
         admin.status()
+    elif plan.is_done:
+        _require_majority(admin)
     details = {"deleted": plan.deletions, "left_out": plan.left_out, "dry_run": dry_run, "forced": plan.was_forced}
     say(json, {"recovered": plan.runs} | {key: value for key, value in details.items() if value}, *_describe(plan))
+
+
+def _require_majority(admin: Admin) -> None:
+    """A leader that has once been confirmed makes no plan, even if it has lost its voters since."""
+    for problem in admin.status().problems:
+        if problem.code == "too_few_witnesses":
+            raise UnavailableError(
+                f"The catalog is sound, but the store does not serve. {problem.cause} Start the nodes. To see what "
+                "--force would do without them, restart the leader and repeat the dry run."
+            )
 
 
 def _get_consent(plan: Recovered, yes: bool) -> None:

@@ -30,6 +30,8 @@ _ALIGNMENT = 64
 
 def read_leaves(pinned: Pinned, grown: Grown, **options: Unpack[RestoreOptions]) -> list[Any]:
     """Return the restored leaves in the order of `grown.leaves`, and change none of those."""
+    if not options.get("cast"):
+        grown.require_same_generators()
     like, has_tree = grown.leaves, grown.saved.is_exact
     contents, state = pinned.contents(**options), dict[str, Any]()
     for name, leaf in like.items():

@@ -99,6 +99,16 @@ class Grown(Rebuilder):
     def was_strong(self, name: str) -> bool:
         return self.saved.notes.get(name, ())[:2] == (_ON_DEVICES, False)
 
+    def require_same_generators(self) -> None:
+        """A typed key is stored as its integers, from which another generator would draw other numbers."""
+        for name, leaf in self.leaves.items():
+            match self.saved.notes.get(name):
+                case kind, dtype if kind == PLACED and is_array(leaf) and is_key(leaf) and dtype != str(leaf.dtype):
+                    raise InvalidInputError(
+                        f"{name!r} was saved as {dtype}, and is {leaf.dtype} in `like`. Give it the saved `impl`, or "
+                        "pass `cast=True` to draw other numbers from here on."
+                    )
+
     def entry(self, name: str, held: Any, mode: Mode) -> Later:
         if held is not None and self._held.get(name) is held:
             return lambda: held
@@ -114,11 +124,11 @@ class Grown(Rebuilder):
         return False
 
     def can_make_leaf(self, name: str) -> bool:
-        match self.saved.notes.get(name):
+        match self.saved.notes.get(name, ()):
             case kind, _, axes, *_ if kind == _ON_DEVICES:
                 return not axes or axes in self._meshes
             case note:
-                return note == (_NONE,) or (name in self._contents and note != (PLACED,))
+                return note == (_NONE,) or (name in self._contents and note[:1] != (PLACED,))
 
     def leaf(self, name: str, held: Any, mode: Mode) -> Later:
         if held is not None:
@@ -161,7 +171,9 @@ def _record(recorder: Recorder, notes: dict[str, Note], prefix: str, node: Any) 
 
 
 def _note_of(leaf: Any, meshes: Meshes) -> Note:
-    if is_key(leaf) or not isinstance(leaf.sharding, NamedSharding | SingleDeviceSharding):
+    if is_key(leaf):
+        return PLACED, str(leaf.dtype)
+    if not isinstance(leaf.sharding, NamedSharding | SingleDeviceSharding):
         return (PLACED,)
     return _ON_DEVICES, leaf.weak_type, *Place.of(leaf, meshes)
 

@@ -87,7 +87,7 @@ class Saved:
         state's branches. One that stands where this rank saved a leaf is filled from the entries of others.
         """
         leaf = next(filter(self.leaves.__contains__, beginnings(entry)), None)
-        if leaf and (f"{leaf}." in walked or self.notes.get(leaf) == (PLACED,)):
+        if leaf and (f"{leaf}." in walked or self.notes.get(leaf, ())[:1] == (PLACED,)):
             return False
         return self.is_own and "" in self._known and (leaf is None or (leaf != entry and leaf in self.listing))
 

@@ -18,7 +18,7 @@ from transformers.trainer import TRAINER_STATE_NAME
 from transformers.trainer_callback import ExportableState
 from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
-from shardline import InvalidInputError, LaunchError, PerRank, Pinned, UnavailableError
+from shardline import InvalidInputError, LaunchError, NotFoundError, PerRank, Pinned, UnavailableError
 from shardline.adapter import Rotation, StoreAddress, check_if_named, check_run_name, check_store
 from shardline.torch import Checkpointer
 from shardline.transformers.generators import generator_states, set_generator_states
@@ -27,6 +27,7 @@ log = logging.getLogger("shardline")
 
 _OPERATIONS = "current_flos"
 """Beside its generators, each rank saves how many floating-point operations it has yet to add to the total."""
+_READERS_OPTIONS = "host", "rack", "timeout"
 
 
 class Trainer(transformers.Trainer):
@@ -268,10 +269,29 @@ class Trainer(transformers.Trainer):
         if (listed := self._ckpt.history().get(best)) is None:
             if is_replaced := best in self._ckpt.steps():  # Its folder is then that other job's too.
                 log.warning("The best step, %d, was saved again after a rewind, so the last weights stay.", best)
-            return is_replaced
-        self._ckpt.restore({key: each for key, each in self._objects().items() if key in ("model", "engine")}, listed)
+            return is_replaced or self._restore_best_of_parent(best)
+        self._ckpt.restore(self._weights(), listed)
         self._ckpt.restore({"trainer_state": ""})  # Or this process could go on to save over the steps after the best.
         return True
+
+    def _restore_best_of_parent(self, best: int) -> bool:
+        """A branch's best step may be from before it began. The parent may have removed or replaced that since."""
+        parent, start = self._options.get("start_from") or ("", 0)
+        if not parent or best > start:
+            return False
+        options = {key: self._options[key] for key in _READERS_OPTIONS if key in self._options}
+        state = {"trainer_state": ""}
+        with type(self._ckpt)(self._place[0], parent, read_only=True, **options) as reader:
+            with contextlib.suppress(NotFoundError):
+                reader.restore(state, best)
+            if state["trainer_state"] and json.loads(state["trainer_state"])["best_metric"] == self.state.best_metric:
+                reader.restore(self._weights(), best)
+                return True
+        log.warning("Run %r no longer has the best step, %d. Without its folder, the last weights stay.", parent, best)
+        return False
+
+    def _weights(self) -> dict[str, Any]:
+        return {key: each for key, each in self._objects().items() if key in ("model", "engine")}
 
     def _load_best_model(self) -> None:
         if not self._has_best_weights:

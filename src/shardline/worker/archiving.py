@@ -89,7 +89,11 @@ def await_archive(link: AgentClient, settings: api.ArchiveSettings, seconds: flo
         text = f"The job ends before its last commit is in the archive, so only its store has that. {error}"
         if isinstance(error, RefusedError):  # the verb would get round the very rule that guards the archive's steps
             return NotSavedError(text)
-        return NotSavedError(f"{text} `shardline copy {link.run} --to {settings.store}` finishes the copy.")
+        return NotSavedError(
+            f"{text} `shardline copy {link.run} --to {settings.store}` finishes the copy of that step alone. The "
+            "archive may also lack kept, spared and sound steps. Compare `shardline ls` of both stores, and copy each "
+            "of those with --step."
+        )
     try:
         link.ask_for(api.AwaitEarlierSteps, Done, max(deadline - clock.now(), CONTROL_SECONDS))
     except ShardlineError as error:

@@ -13,8 +13,10 @@ from hosted import Hosted
 from safetensors.torch import load_file, save_file
 
 from shardline import InvalidInputError
+from shardline.admin.client import Admin
 from shardline.admin.transfer import streaming
 from shardline.cli.export import Dtype, Format, export
+from shardline.cli.import_ import import_
 from shardline.torch import Checkpointer
 
 EMBEDDING, HEAD, NORM = "model.embed_tokens.weight", "lm_head.weight", "model.norm.weight"
@@ -156,3 +158,37 @@ def test_the_benchmark_runs_and_finds_its_export_right(tmp_path):
     options = "--megabytes", "1", "--formats", "bfloat16", "--folder", tmp_path
     command = sys.executable, "-m", "benchmarks.speed.transfer", *options
     assert "export bfloat16" in subprocess.check_output(command, cwd=Path(__file__).parents[3], text=True)
+
+
+def test_the_config_is_that_of_the_nearest_import_that_has_led_to_the_step(healthy, tmp_path):
+    def exported_theta(step):
+        export(run, out := tmp_path / secrets.token_hex(4), healthy.store, step, format=Format.HF)
+        return json.loads((out / "config.json").read_text())["rope_theta"]
+
+    def train_to(step):
+        with Checkpointer(healthy.store, run, keep_last=10) as ckpt:
+            ckpt.restore({})
+            ckpt.commit(step, MODEL)
+
+    run = secrets.token_hex(8)
+    for step in 0, 100:
+        import_(template(tmp_path / str(step), rope_theta=step), run, healthy.store, step)
+        train_to(step + 50)
+    assert [exported_theta(step) for step in (50, 100, 150, None)] == [0, 100, 100, 100]
+    Admin(healthy.store).rewind(run, 50)
+    train_to(200)
+    assert [exported_theta(step) for step in (150, 200)] == [100, 0]
+
+
+def test_a_language_model_within_a_larger_one_is_not_taken_for_the_whole(healthy, tmp_path):
+    like = template(tmp_path / "like", None, tie_word_embeddings=False, vision_config={"model_type": "clip"})
+    model = {f"language_model.{name}": each for name, each in TIED.items()} | {"vision_model.weight": torch.ones(2)}
+    run, options = committed(healthy.store, {"net": model}), {"format": Format.HF, "like": like}
+    with pytest.raises(InvalidInputError, match=r"--strip-prefix.*net\.vision_model\.weight"):
+        export(run, out := tmp_path / "out", healthy.store, **options)
+    export(run, out, healthy.store, **options, strip_prefix="net.")
+    assert load_file(out / ONLY_FILE).keys() == model.keys()
+
+    model = TIED | {"model.vision_tower.weight": torch.ones(2)}
+    export(committed(healthy.store, {"net": model}), out := tmp_path / "flat", healthy.store, **options)
+    assert load_file(out / ONLY_FILE).keys() == model.keys()

@@ -147,6 +147,18 @@ def test_force_does_not_cancel_a_drain(cluster: Cluster) -> None:
 
 def test_recovering_a_healthy_store_changes_nothing(healthy: Cluster) -> None:
     assert shardline(healthy, "recover") == "Serving.\n"
+    assert shardline(healthy, "recover", "--dry-run") == "Serving.\n"
+
+
+def test_a_dry_run_does_not_say_that_a_store_without_a_majority_serves(tmp_path: Path) -> None:
+    with Cluster(tmp_path, nodes=2) as cluster:
+        with cluster.launch("run", 1) as job:
+            job.commit(1)
+        cluster.local.kill("node-1")
+        eventually(lambda: any(each.code == "too_few_witnesses" for each in cluster.status().problems))
+        for flags in ([], ["--force"]):
+            said = shardline(cluster, "recover", "--dry-run", *flags, "--timeout", PATIENCE, exits=3)
+            assert "does not serve" in " ".join(said.split())
 
 
 def test_a_busy_leader_carries_out_a_recovery_though_the_command_has_given_up_waiting(cluster: Cluster) -> None:

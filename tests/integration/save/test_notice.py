@@ -14,6 +14,7 @@ from commands import serving
 from harness import PATIENCE, eventually
 from history.isolation import is_possible
 from hosted import Hosted
+from open_bugs import demand, open_bug
 from proxy import PUT, before_nodes, holding
 
 from shardline import Checkpointer
@@ -402,3 +403,20 @@ def test_run_passes_a_signal_on_and_dies_of_it_too(name):
 def test_run_names_a_command_that_cannot_be_run(command, status):
     done = subprocess.run([*RUN, command], capture_output=True, text=True, timeout=PATIENCE)
     assert (done.returncode, f"{command!r} cannot be run" in done.stderr) == (status, True)
+
+
+@open_bug("journal/bugs/two-more-notices-lose-the-held-snapshot.md")
+@pytest.mark.parametrize(
+    ("how", "before", "number"), [("handler raises again", [], signal.SIGTERM), ("waits", TORCHRUN, signal.SIGUSR1)]
+)
+def test_a_death_by_any_notice_waits_for_the_commit(cluster, uploads_held, how, before, number):
+    with job(cluster, how=how, before=before) as (process,):
+        ranks = psutil.Process(process.pid).children() if before else []
+        process.send_signal(number)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(PATIENCE)
+        has_died = process.poll() is not None
+        for rank in ranks:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                rank.kill()
+        demand(not has_died, "it has died before its snapshot could be committed")

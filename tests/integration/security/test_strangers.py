@@ -16,6 +16,7 @@ from typing import IO
 import pytest
 from commands import shardline
 from harness import PATIENCE, Cluster, eventually, in_background
+from open_bugs import demand, open_bug
 
 from shardline import AuthenticationError, Checkpointer, InvalidInputError, UnavailableError
 from shardline.admin.client import Admin
@@ -464,3 +465,21 @@ def test_most_nodes_decide_whether_a_catalog_is_the_wrong_one(
     """Each letter stands for a URL, and the coordinator's own are a and b."""
     calls = [NodeHeartbeat("node", "n:1", Origin(catalog=tuple(urls)), ["c:1"] * coordinators, "", 1) for urls in named]
     assert bool(why_wrong_catalog(LeaderSettings("c:1", 2, 600, ("a", "b"), is_embedded), calls)) == is_refused
+
+
+@open_bug("journal/bugs/move-catalog-advises-itself.md")
+def test_a_sqlite_catalog_moves_to_a_coordinator_at_another_address(tmp_path: Path) -> None:
+    with Cluster(tmp_path, nodes=2) as cluster:
+        commit(cluster, 1)
+        cluster.local.kill("coordinator-0")
+        shutil.copytree(cluster.folder("coordinator-0"), tmp_path / "new")
+        store = f"{cluster.store},{(address := free_address(cluster))}"
+        for node in ("node-0", "node-1"):
+            restart_with(cluster, node, store=store)
+        old, log = cluster.local.process("coordinator-0").argv, tmp_path / "new.log"
+        with log.open("w") as file, running(changed(old, listen=address, dir=tmp_path / "new"), file):
+            eventually(lambda: "run `shardline recover --move-catalog`" in log.read_text())
+            try:
+                Admin(store, timeout=4).recover(move_catalog=True)
+            except UnavailableError as error:
+                demand(False, str(error))

@@ -5,8 +5,11 @@ import errno
 import os
 
 import pytest
+from open_bugs import beside_a_control, demand
 
 from shardline.objects.folder import Folder
+from shardline.runtime import clock
+from shardline.runtime.tasks import in_thread
 from simulation.cases.test_late_hosts import PATIENT, hold_step_3
 from simulation.cases.test_throttled_uploads import refuse_uploads
 from simulation.programs import Action
@@ -41,4 +44,30 @@ def test_what_a_sound_host_adds_to_a_late_try_does_not_begin_the_five_minutes_an
         await story.finish(new, 100)
         assert story.restored(new) == [1]
 
+    tell(script, hosts=4)
+
+
+@beside_a_control("seconds", 0, 1000, reason="journal/bugs/mounts-that-hang.md")
+def test_a_restart_does_not_wait_at_the_door_of_a_leader_whose_mount_hangs(seconds, monkeypatch, tmp_path):
+    def failing(call):
+        async def call_or_fail(connection, *arguments, **options):
+            if connection._process.machine in lost:
+                await in_thread(clock.sleep, seconds)  # As in a `Folder`, no cancellation ends this.
+                raise Folder(str(tmp_path))._explain("read", OSError(errno.ENOTCONN, os.strerror(errno.ENOTCONN)))
+            return await call(connection, *arguments, **options)
+
+        return call_or_fail
+
+    async def script(story):
+        job, leader, _, spare = await hold_step_3(story)
+        lost.add(leader)
+        await asyncio.sleep(5)
+        job.kill()
+        new = story.job(Action("restore"), hosts=[spare], **PATIENT)
+        demand(await new.changed.until(lambda: new.is_over, 200), "the restart still waits at the door")
+        assert story.restored(new) == [3]
+
+    lost = set()
+    for name in ("get", "read", "list", "create", "put"):
+        monkeypatch.setattr(_Connection, name, failing(getattr(_Connection, name)))
     tell(script, hosts=4)

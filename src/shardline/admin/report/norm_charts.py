@@ -99,7 +99,7 @@ def _lines(
     low, high, top = float(np.nanmin(every)), float(np.nanmax(every)), _AXIS + 6
 
     def y(value: float) -> float:
-        return top + height * ((high / 2 - value / 2) / (high / 2 - low / 2) if high > low else 0.5)
+        return top + height * ((high / 2 - value / 2) / (high / 2 - low / 2) if high / 2 > low / 2 else 0.5)
 
     def points(heights: NDArray[np.float64]) -> list[str]:
         return [f"{_x(norms, at):.1f},{y(each):.1f}" for at, each in enumerate(heights) if not math.isnan(each)]

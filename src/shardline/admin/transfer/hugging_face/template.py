@@ -72,8 +72,11 @@ def template_kept_by(exporter: Exporter, scratch: Path) -> Template | None:
     return Template(f"the run's step {exporter.step}", files, safetensors.imported_shapes(exporter))
 
 
-def _with_dtype(config: dict[str, Any], dtype: str) -> dict[str, Any]:
+def parts_of(config: dict[str, Any]) -> dict[str, dict[str, Any]]:
     """A model of several parts has a config within its own for each."""
-    parts = {key: part for key, part in config.items() if isinstance(part, dict) and "model_type" in part}
+    return {key: part for key, part in config.items() if isinstance(part, dict) and "model_type" in part}
+
+
+def _with_dtype(config: dict[str, Any], dtype: str) -> dict[str, Any]:
     changed = {key: dtype for key in ("dtype", "torch_dtype") if config.get(key)}
-    return config | changed | {key: _with_dtype(part, dtype) for key, part in parts.items()}
+    return config | changed | {key: _with_dtype(part, dtype) for key, part in parts_of(config).items()}

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from shardline.admin.transfer.hugging_face import llama
 from shardline.admin.transfer.hugging_face.llama import Weight
-from shardline.admin.transfer.hugging_face.template import Template
+from shardline.admin.transfer.hugging_face.template import Template, parts_of
 from shardline.errors import InvalidInputError
 from shardline.plan.boxes import Tensor
 
@@ -83,10 +83,20 @@ def _find_prefix(saved: Collection[str], template: Template) -> str:
     choices = sorted(prefix for prefix, count in counts.items() if 2 * count >= max(counts.values()))
     if len(choices) != 1:
         doubt = f"There is one under each of {', '.join(map(repr, choices[:5]))}" if choices else "No name shows that"
-        raise InvalidInputError(
-            f"Say where the model is in the state with --strip-prefix, such as 'model.', or '' for all of it. {doubt}."
-        )
-    return choices[0]
+    elif not template.shapes and (part := _part_beside(choices[0], saved, template)):
+        doubt = f"The head is under {choices[0]!r}, but by the config {part!r} may belong to the model too"
+    else:
+        return choices[0]
+    raise InvalidInputError(
+        f"Say where the model is in the state with --strip-prefix, such as 'model.', or '' for all of it. {doubt}."
+    )
+
+
+def _part_beside(prefix: str, saved: Collection[str], template: Template) -> str | None:
+    """Return a weight next to `prefix` that is named after a part of the config, as `vision_config` is one."""
+    parent = re.sub(r"[^.]*\.\Z", "", prefix)
+    parts = tuple(parent + key.removesuffix("_config") for key in parts_of(template.config))
+    return next((name for name in saved if name.startswith(parts) and not name.startswith(prefix)), None)
 
 
 def _heads_beside(prefix: str, saved: Mapping[str, Tensor], template: Template) -> list[tuple[str, Tensor]]:
