@@ -64,6 +64,7 @@ A copy has the same ids, names and addresses as its original, so none of those p
 - [`recover --force` turned a new store into another one](a-new-store-is-recovered-from-a-stranger.md)
 - [One node of another store stopped a new store until its leader changed](a-stranger-stops-a-new-store.md)
 - [A job on a copied store waited for the original job's agents](a-copy-waited-for-the-original.md)
+- [`recover --move-catalog` fails, and advises itself](move-catalog-advises-itself.md)
 
 ### A backup was put back
 
@@ -500,6 +501,7 @@ Keepalives, retries and new plans all passed for progress, and a dead job's open
 - [Arenas were unlocked where the trainer waits](arenas-were-unlocked-where-the-trainer-waits.md)
 - [One hung disk stopped a restart](one-hung-disk-stops-a-restart.md)
 - [A job cannot start while its archive's mount hangs](a-hung-archive-stops-the-restart.md)
+- [Four stalls on a mount that hangs](mounts-that-hang.md)
 
 ### Descriptors, threads or memory ran out
 
@@ -578,6 +580,7 @@ A step can be saved again, a serial is issued again by a new or restored store, 
 - [A rewind to a negative step had every daily checkpoint deleted](a-rewind-to-a-negative-step-deleted-the-dailies.md)
 - [`rm --lost` could fall back to a kept step's twin](rm-lost-fell-back-to-a-twin.md)
 - [`report` blamed a step that a rewind had left](the-report-blamed-an-abandoned-step.md)
+- [A second kept step cannot make way in the archive](a-second-kept-step-cannot-make-way-in-the-archive.md)
 
 ### An archive worked out descent and releases
 
@@ -630,6 +633,7 @@ Copies run in the background, so `close` is the only moment at which a job can l
 - [`close` missed a `spare` that came just before it](close-misses-a-late-spare.md)
 - [`close` trusts an archive that was put back](close-trusts-an-archive-that-was-put-back.md)
 - [A kept step missed the archive in silence](a-kept-step-misses-the-archive-in-silence.md)
+- [The command that "finishes the copy" left the kept steps out](the-advised-copy-left-kept-steps-out.md)
 
 ## The trainer's process
 
@@ -651,6 +655,7 @@ A handler can call the Checkpointer between any two instructions of another call
 - [An exit gave up on a commit that was under way](an-exit-gives-up-on-a-commit-under-way.md)
 - [After a handled SIGTERM, every restore raised](restores-fail-after-a-handled-sigterm.md)
 - [One job's notice counted for its neighbour too](one-jobs-notice-marks-its-neighbour.md)
+- [Two more notices lose the held snapshot](two-more-notices-lose-the-held-snapshot.md)
 
 ### `close` misjudged how the program was ending
 
@@ -740,6 +745,7 @@ A name does not say whether its key was `3` or `"3"`, nor what container held it
 - [A load without a template gave other keys](dcp-load-without-a-template-has-other-keys.md)
 - [`planner_data` split names at every dot](planner-data-splits-at-every-dot.md)
 - [A branch's restart applied its `rename` again](a-branch-renamed-twice.md)
+- [JAX drops some gained entries](jax-drops-some-gained-entries.md)
 
 ### A value's owner was guessed from a rank's tensors
 
@@ -821,6 +827,7 @@ NumPy, JAX and ml_dtypes call some casts safe that wrap, round or give NaN, and 
 - [`cast=True` changed values for ten pairs of dtypes](cast-changes-small-integers.md)
 - [A strong JAX array came back weakly typed](jax-strong-array-comes-back-weak.md)
 - [A restore undid an optimizer's own loading code](an-optimizer-s-own-loading-was-undone.md)
+- [A typed JAX key came back as another generator's](a-jax-key-changed-its-generator.md)
 
 ## Adapters and files
 
@@ -881,6 +888,7 @@ Our tests had followed our own recipes, while ordinary programs use hooks, callb
 - [Lightning's hooks saw no optimizer states](lightning-s-hooks-saw-no-optimizer-states.md)
 - [A Transformers branch could not name its parent's best step](a-transformers-branch-could-not-name-its-parent-s-step.md)
 - [A DeepSpeed engine could not skip an optimizer that was not saved](an-engine-could-not-skip-its-optimizer.md)
+- [A Transformers branch ended on its last weights, and called its parent's step the best](a-transformers-branch-ends-without-its-best.md)
 
 ### Master weights were left behind
 
@@ -982,6 +990,8 @@ Real folders have two models, missing parts, links, flags beside the bytes and f
 - [`import` did not say that a job would not get a trainer's other files](import-is-silent-about-a-trainers-files.md)
 - [Three small faults of `import` and `export`](small-faults-of-import-and-export.md)
 - [No DCP folder that Debian 12's Python had written could be imported](no-dcp-folder-of-debian-12-could-be-imported.md)
+- [`export --format hf` took an outdated config](an-export-takes-an-outdated-config.md)
+- [`export --format hf` took a nested language model for the whole model](an-export-took-a-nested-model-for-the-whole.md)
 
 ## Security
 
@@ -1072,6 +1082,8 @@ Status, metrics and advice had been written for the usual case, apart from the r
 - [The advice for giving a backup up failed beside an empty disk](the-advice-to-give-a-backup-up-lacks-force.md)
 - [`status --check` passed jobs that saved nothing](check-passes-a-job-that-saves-nothing.md)
 - [On a full folder, verbs called a live job silent](verbs-speak-for-a-leader-that-answers.md)
+- [A dry run of `recover` said "Serving." of a store that did not](a-dry-run-of-recover-said-serving.md)
+- [`report` divided by zero](the-report-divided-by-zero.md)
 
 ### No store can tell the two cases apart
 

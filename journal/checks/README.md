@@ -26,6 +26,7 @@ A tester who wrote none of the code recorded what clients sent and got while rea
 - [The promises, checked with jobs and readers that start in any order](promises-checked-in-any-order-of-starting.md)
 - [Independent records on 6ccc9b2b and bea8a10f](records-on-bea8a10f.md)
 - [The promises, checked with censuses, local disks and rewinds](promises-checked-with-censuses-and-local-disks.md)
+- [Three testers on the source of bbedc1e4](testers-on-0.2.0.md)
 
 ## The long fault checks
 
