@@ -16,6 +16,6 @@ These changed with [the history](../a-run-records-its-history.md).
 | `test_nor_can_it_be_barred_by_a_keep_of_the_step_whose_commit_the_job_has_gone_back_from` | The job goes back with a plain restore, and the old commit lands behind its new snapshot. | It goes back by name. After a plain restore that commit now ends, which `test_left_snapshots.py` demands. | No. The assertions are the same. |
 | The history checker's "latest" | No restore gets a step that has been saved again. | A restore of "sound" may, if the new one has NaNs and is a snapshot or has `overwrite`. It is now also a violation if "sound" finds nothing, though no job has begun again since a sound commit. | Only if that step was not the last sound one, and the store gave it though it had been replaced. The bytes are still those of a sound commit. |
 | The simulator's count of rescues | A run keeps at most one more rescue than `keep_last`. | A commit behind a restore may also spare the step that was read, as [it has since 0.2.0](../reads-end-no-work.md). Seed 91 was the first to meet that. | By one checkpoint's room, and by no loss. `test_left_snapshots.py` demands that step. |
-| The simulator's "sound", again | | What was committed after the step that a job has restored also counts as passed (seed 281). Retention was changed too, and spares both steps. | As above. |
+| The simulator's "sound", again | | What was committed after the step that a job has restored may be passed over too (seed 281), but not retired. Retention was changed, and spares both steps. | As above. |
 | `test_a_restore_does_not_fail_a_save_that_every_rank_has_made` | The restore returns `None` during the upload, and the save commits. | The restore waits and returns that step, and the save commits. | No. The old one pinned [the bug](../bugs/a-restore-passed-its-own-staged-save.md). |
 | `test_a_clock_that_jumps_at_every_commit_wears_no_hourly_step_away`, with two hours in turn | Steps 1, 4, 5 and 6 stay. | Steps 1, 5 and 6 stay. | No. Step 4 is of the same hour as step 6, and the manual keeps the last of each hour. The old step 1 stays as before. |

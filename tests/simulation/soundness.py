@@ -19,6 +19,8 @@ class Soundness:
         self._passed: set[int] = set()
         self._with_nans: set[int] = set()
         """The identities of the checkpoints that a later commit's job may have gone on without, and of these."""
+        self._unread: set[int] = set()
+        """Those that were committed after the step that a job has restored. "sound" may skip them, but they stay."""
 
     def follow(self, before: Run, run: Run) -> Iterator[str]:
         """Take note of a change of the run's record, and yield a sentence for each thing that is wrong with it."""
@@ -41,7 +43,7 @@ class Soundness:
                     yield f"{version} is said to begin the run again"
             for gone in (each for each in before.checkpoints if each not in run.checkpoints and each.step != new.step):
                 if self._counts(gone, run) and not any(
-                    self._will_do(each, gone, run, before) for each in run.checkpoints
+                    self._will_do(each, gone, run, before, self._passed) for each in run.checkpoints
                 ):
                     yield f"step {gone.step} of {run.name} is retired, though it was the newest sound one"
 
@@ -52,8 +54,9 @@ class Soundness:
             got = pin.checkpoint
             if got and not self._counts(got, before):
                 yield f'"sound" gives {record.token} step {got.step}, which has a NaN or is of an earlier beginning'
+            passed = self._passed | self._unread
             for other in (each for each in before.checkpoints if self._counts(each, before)):
-                if other != got and not (got and self._will_do(got, other, before, before)):
+                if other != got and not (got and self._will_do(got, other, before, before, passed)):
                     yield f'"sound" gives {record.token} step {got and got.step}, and passes over step {other.step}'
             for rewind in self._history.rewinds if got else ():
                 if (rewind.launch, rewind.number) == (by_epoch[record.epoch], pin.number):
@@ -68,15 +71,15 @@ class Soundness:
             lowest = min(lowest, min((x.version.step if x.version else -math.inf for x in own), default=-math.inf))
             # What was committed after the step that it has restored has not led to it either.
             read = [self._ages[each.identity] for each in before.checkpoints if each.saved_step == lowest]
-            self._passed.update(x.identity for x in before.checkpoints if read and self._ages[x.identity] > read[0])
+            self._unread.update(x.identity for x in before.checkpoints if read and self._ages[x.identity] > read[0])
         self._passed.update(each.identity for each in before.checkpoints if each.saved_step > lowest)
 
     def _counts(self, checkpoint: Checkpoint, run: Run) -> bool:
         return checkpoint.identity not in self._with_nans and checkpoint.beginning == run.checkpoints[-1].beginning
 
-    def _will_do(self, one: Checkpoint, other: Checkpoint, run: Run, before: Run) -> bool:
+    def _will_do(self, one: Checkpoint, other: Checkpoint, run: Run, before: Run, passed: set[int]) -> bool:
         """Whether the first is sound, and either newer than the other or one that the run has gone back to from it."""
         may_have_left = other.saved_step > run.checkpoints[-1].saved_step or other.serial in before.abandoned
         with_it = msgspec.structs.replace(run, checkpoints=[other, *run.checkpoints], forks=before.forks | run.forks)
-        has_left = may_have_left or (other.identity in self._passed and other not in leading_to(with_it))
+        has_left = may_have_left or (other.identity in passed and other not in leading_to(with_it))
         return self._counts(one, run) and (self._ages[one.identity] > self._ages[other.identity] or has_left)
