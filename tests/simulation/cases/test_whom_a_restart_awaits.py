@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from open_bugs import beside_a_control, demand
 
 from shardline.coordinator.records.hosts import recorded
 from simulation.cases.test_outages import change_leader, cut_off, restart, step_of
@@ -12,7 +13,6 @@ from simulation.history import History
 from simulation.programs import Action, Job, Program
 from simulation.scenario import play
 from simulation.stories import Story, tell
-from support.open_bugs import beside_a_control, demand
 
 SHAPE = Shape(domains=3, hosts=3)
 
