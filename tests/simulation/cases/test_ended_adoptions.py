@@ -95,7 +95,8 @@ def test_an_import_that_fails_ends_no_adopted_snapshot(imports, monkeypatch):
         actions = [Action("save"), Action("snapshot"), FOR_GOOD]
         await outcomes(start(cluster, history, ["host0", "host1"], actions), 2)
         monkeypatch.setattr(Uploader, "upload", lambda *_: asyncio.sleep(1000))
-        await outcomes(start(cluster, history, ["host2"], [HELD, Action("save")], save_deadline=3), 1)
+        await outcomes(heir := start(cluster, history, ["host2"], [HELD, Action("save")], save_deadline=3), 1)
+        assert await heir.changed.until(lambda: heir.is_over, 30)  # Its `close` waits for the commit of step 2.
         if imports:
             await cluster.new_process("import", "desk").spawn(import_too_much(cluster))
         last = start(cluster, history, ["host2"], [HELD], read_only=True)
