@@ -167,6 +167,7 @@ A record must stay small, and yet must not forget a reader that lives. A worker 
 - [`rm --all` removed a run while its held snapshot was being read](rm-all-under-a-reader-of-a-snapshot.md)
 - [After `dcp.load`, a process could not remove its run](a-load-holds-up-its-own-removal.md)
 - [Retention took the step under a reader that cannot write](retention-takes-a-reader-s-step.md)
+- [While jobs began less than 6 s apart, no retired step was deleted](short-launches-never-freed-room.md)
 
 ## Snapshots
 
@@ -562,6 +563,7 @@ Scaled-down tests hide limits on a message or a record, and work on the event lo
 - [`keep_every` kept next to nothing of a job that takes snapshots](keep-every-kept-nothing-of-snapshots.md)
 - [`keep_every` stopped at 1,000 steps](keep-every-stopped-at-a-thousand-steps.md)
 - [Two dates in turn wore the daily checkpoints away](two-dates-in-turn-wore-the-dailies-away.md)
+- [`keep_every=1` committed every snapshot and kept it for good](keep-every-one-committed-every-snapshot.md)
 
 ### A number was taken for an identity
 
@@ -581,6 +583,7 @@ A step can be saved again, a serial is issued again by a new or restored store, 
 - [`rm --lost` could fall back to a kept step's twin](rm-lost-fell-back-to-a-twin.md)
 - [`report` blamed a step that a rewind had left](the-report-blamed-an-abandoned-step.md)
 - [A second kept step cannot make way in the archive](a-second-kept-step-cannot-make-way-in-the-archive.md)
+- [A rewind left a mistaken job's step the daily one](a-rewind-left-a-mistaken-job-the-daily.md)
 
 ### An archive worked out descent and releases
 
@@ -694,6 +697,7 @@ Looking through all objects for a model or an optimizer is slow, misses frozen o
 - [A save within a hook of all optimizers made the step raise](save-within-a-global-step-hook.md)
 - [After `gc.freeze()`, the first step undid a restore of only the weights](frozen-engine-keeps-its-masters.md)
 - [The searches for optimizers stalled a save until it failed](searches-for-optimizers-stall-a-save.md)
+- [A search of the process could still give another thread a SystemError](a-search-still-let-other-threads-run.md)
 
 ## The state
 
@@ -1052,6 +1056,7 @@ A leader writes records back whole, so it drops any field that it does not know,
 - [An upgraded folder's records kept their old format](an-upgraded-folder-keeps-its-format.md)
 - [A verb of the new release stopped a job of the old one](a-new-verb-stops-an-older-job.md)
 - [A dry run stopped a job of the last release](a-dry-run-stops-an-older-job.md)
+- [The migration brought back a step that a rewind had gone past](the-migration-reinstated-a-diverged-step.md)
 
 ### A recipe or an environment was never tried
 
@@ -1084,6 +1089,7 @@ Status, metrics and advice had been written for the usual case, apart from the r
 - [On a full folder, verbs called a live job silent](verbs-speak-for-a-leader-that-answers.md)
 - [A dry run of `recover` said "Serving." of a store that did not](a-dry-run-of-recover-said-serving.md)
 - [`report` divided by zero](the-report-divided-by-zero.md)
+- [`status --check` said that a healthy run could commit nothing](the-check-blamed-a-healthy-run.md)
 
 ### No store can tell the two cases apart
 

@@ -4,12 +4,9 @@ import gc
 import inspect
 import sys
 import traceback
-from itertools import chain, compress, repeat, starmap, tee
+from itertools import chain, compress, starmap
 from types import FrameType
 from typing import Any
-
-_PADDING = 256
-"""More than `tee` keeps of the last items."""
 
 
 def instances_of(*bases: Any) -> list[Any]:
@@ -22,10 +19,12 @@ def instances_of(*bases: Any) -> list[Any]:
 
 def unfrozen_instances_of(*bases: Any) -> list[Any]:
     """This takes a single pass over the process's objects."""
-    kinds = set(_with_subclasses(bases))
-    # This runs wholly in C. A thread that ran while we held a tuple that it is building would get a `SystemError`.
-    objects, the_same = tee(chain(chain.from_iterable(starmap(gc.get_objects, [()])), repeat(None, _PADDING)))
-    return list(compress(objects, map(kinds.__contains__, map(type, the_same))))
+    kinds, objects = set(map(id, _with_subclasses(bases))), list[Any]()
+    # A thread that ran while we held a tuple that it is building would get a `SystemError`. So the last line fills,
+    # searches and empties the list wholly in C. It hashes no class and sets off no collection, which could run Python.
+    filling, emptying = map(objects.extend, starmap(gc.get_objects, [()])), starmap(objects.clear, [()])
+    found = compress(objects, map(kinds.__contains__, map(id, map(type, objects))))
+    return list(chain(filling, found, emptying))[1:-1]
 
 
 def _with_subclasses(bases: tuple[Any, ...]) -> list[Any]:
