@@ -28,7 +28,13 @@ class Patient:
         self.address = objects.address
         self._objects = objects
         self._seconds, self._awaits_folder = seconds, awaits_folder
-        self._quiet_until = -math.inf
+        self._quiet_until = self._awaits_room_until = -math.inf
+
+    def awaiting_room(self, seconds: float) -> "Patient":
+        """Return one for which full storage also counts as a passing failure, for so long from now."""
+        patient = Patient(self._objects, self._seconds, self._awaits_folder)
+        patient._awaits_room_until = clock.now() + seconds
+        return patient
 
     async def make(self) -> None:
         await self.repeat(self._objects.make)
@@ -69,7 +75,7 @@ class Patient:
             try:
                 return await call()
             except (UnavailableError, StorageError) as error:
-                if isinstance(error, StorageError) and not (self._awaits_folder and error.is_absent):
+                if isinstance(error, StorageError) and not self._may_pass(error):
                     raise
                 give_up = clock.now() + self._seconds if give_up is None else give_up
                 if clock.now() >= give_up:
@@ -79,3 +85,6 @@ class Patient:
                     log.warning("%s Trying again.", error)
             await asyncio.sleep(pause * clock.random().uniform(0.5, 1))
             pause = min(2 * pause, _PAUSE_SECONDS_MAX)
+
+    def _may_pass(self, error: StorageError) -> bool:
+        return (self._awaits_folder and error.is_absent) or (error.is_full and clock.now() < self._awaits_room_until)

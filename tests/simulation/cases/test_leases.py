@@ -7,7 +7,7 @@ import pytest
 from shardline.admin.client import remove_whole_run
 from shardline.coordinator.records import rules
 from shardline.coordinator.run.leases import LESSEES, Leases
-from shardline.errors import PinExpiredError, RefusedError
+from shardline.errors import PinExpiredError, RefusedError, StorageError
 from shardline.format.records import SaveId
 from shardline.limits import PIN_SECONDS
 from shardline.protocol.door_api import Leased
@@ -159,6 +159,26 @@ def test_the_room_comes_back_though_a_new_job_begins_every_two_seconds(hosts):
             await story.finish(story.job(Action("restore"), Action("save"), hosts=[host], keep_last=1))
             await asyncio.sleep(2)
             assert count_saves(story) <= 4
+
+    tell(script)
+
+
+@pytest.mark.parametrize("stays_full", [False, True])
+def test_a_save_waits_for_the_room_of_the_steps_that_a_new_job_spares(stays_full):
+    async def script(story):
+        def fill(_, verb, name):
+            is_spared = any(each in story.cluster.bucket.objects for each in first)
+            if verb == "put" and story.steps() == [3] and (is_spared or stays_full):
+                raise StorageError("No space left on device.", is_full=True)
+
+        await story.commit(hosts=["host0"], keep_last=1)
+        await asyncio.sleep(100)
+        first = [name for name in story.cluster.bucket.objects if "/saves/" in name]
+        job = story.job(Action("restore"), *[Action("save")] * 3, hosts=["host0"], keep_last=1)
+        story.cluster.storage_taps.append(fill)
+        assert await job.changed.until(lambda: job.is_over, 20)
+        last = "failed The upload of rank 0 failed. No space left on device." if stays_full else "committed"
+        assert job.outcomes == ["committed", "committed", last]
 
     tell(script)
 

@@ -38,12 +38,13 @@ class ObjectKeeper:
         self._asked_at, self._is_asking, self._has_answered = -math.inf, False, True
         self._next_probe_at = self._probe_moved_at = -math.inf
         self._has_stored = False
+        self.is_room_coming: Callable[[], bool] = bool
 
     def writer(self, save: SaveId) -> Writer:
         return self._tier.writer(save, self.targets)
 
     def targets(self) -> NodeSet:
-        return NodeSet({}, 0)
+        return NodeSet({}, 0, is_room_coming=self.is_room_coming())
 
     async def locate(
         self, save: SaveId, segments: Sequence[Segment], numbers: Sequence[int] | None = None

@@ -12,6 +12,9 @@ from shardline.tiers.objects.reader import ObjectReader
 from shardline.tiers.objects.writer import ObjectWriter
 from shardline.tiers.stats import NodeStats
 
+_ROOM_SECONDS = 12.0
+"""A leader hears the readers for 6 s, and must then delete the steps that it has spared."""
+
 
 class ObjectTier:
     def __init__(self, objects: Objects, reader: Reader | None = None) -> None:
@@ -28,4 +31,5 @@ class ObjectTier:
         seal: int | None = None,
         is_urgent: bool = False,
     ) -> ObjectWriter:
-        return ObjectWriter(self.for_saves, save, stats or NodeStats(), read, seal)
+        objects = self.for_saves.awaiting_room(_ROOM_SECONDS) if targets().is_room_coming else self.for_saves
+        return ObjectWriter(objects, save, stats or NodeStats(), read, seal)
