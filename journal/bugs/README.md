@@ -223,6 +223,8 @@ Once silent holders got a minute, every leader that could not know that nothing 
 - [An import waited a minute for hosts that can hold no snapshot](an-import-waits-a-minute-for-unmirrored-hosts.md)
 - [A reader's wait keeps a restart's minute from reaching the next leader](a-reader-uses-up-a-restarts-minute.md)
 - [A restart waits a minute for agents that have stopped in good order](a-restart-waits-a-minute-for-agents-that-stopped-in-order.md)
+- [A refused start took the place of an old launch's hosts](a-refused-start-takes-the-place-of-an-old-launch.md)
+- [A census forgets a host that has answered, and the restart waits a minute](a-census-forgets-a-host-that-has-answered.md)
 
 ### A copy was counted that was not there, or an arena was not free
 
@@ -378,6 +380,7 @@ Freeing room takes a record, a restore takes a pin, and a start writes files. Ea
 - [A full archive kept a job from restarting](a-full-archive-stops-a-restart.md)
 - [On a full folder, `flush` calls the hosts of a live job silent](flush-on-a-full-folder-calls-live-hosts-silent.md)
 - [`rm` cannot free a full folder if the run has few records](rm-cannot-free-a-full-folder-with-few-records.md)
+- [In a job's first 6 s, commits failed for want of room that retired steps held](spared-steps-failed-a-restarts-commits.md)
 
 ### An error was put in the wrong class
 
