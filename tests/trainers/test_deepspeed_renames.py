@@ -85,3 +85,49 @@ def begin_from_weights(store, run):
 
 def test_an_engine_may_skip_an_optimizer_that_was_not_saved(healthy):
     on_ranks(healthy, 1, begin_from_weights, secrets.token_hex(8))
+
+
+def with_an_average(store, run, stage, width):
+    rank = dist.get_rank()
+    os.environ.update(RANK=str(rank), LOCAL_RANK=str(rank), WORLD_SIZE="2")
+    from trainers.deepspeed_on_cpu import deepspeed
+
+    # isort: split
+    from shardline.deepspeed import Checkpointer
+
+    def engine_of(seed):
+        torch.manual_seed(seed)
+        model = torch.nn.ModuleDict({name: torch.nn.Linear(4, width) for name in ("a", "ema")})
+        model.ema.requires_grad_(False)
+        model.forward = lambda rows: model.a(rows).float().square().sum()
+        zero = {"stage": stage, "reduce_bucket_size": 1000}
+        config = {"train_batch_size": 2, "zero_optimization": zero, "bf16": {"enabled": True}}
+        optimizer = torch.optim.AdamW(model.bfloat16().a.parameters(), 0.0)
+        return deepspeed.initialize(model=model, optimizer=optimizer, config=config)[0]
+
+    def step(engine):
+        engine.backward(engine(torch.ones(4, dtype=torch.bfloat16)))
+        engine.step()
+        with deepspeed.zero.GatheredParameters(list(engine.module.parameters())):
+            return [(each.weight.tolist(), each.bias.tolist()) for each in engine.module.values()]
+
+    def moment(engine):
+        return deepspeed.utils.safe_get_full_optimizer_state(engine.module.a.weight, "exp_avg").tolist()
+
+    weights = step(saved := engine_of(0))
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, {"engine": saved, "place": rank})
+        ckpt.restore(state := {"engine": (engine := engine_of(1)), "place": None})
+        assert (state["place"], step(engine)) == (rank, weights)
+        if width > 1:  # Otherwise the ranks have other shares, and a part of one does not show whose it is.
+            ckpt.restore(state := {"engine": {"module": engine.module}, "place": None})
+            assert state["place"] == rank
+        swap = {"engine.module.a": "engine.module.ema", "engine.module.ema": "engine.module.a"}
+        ckpt.restore({"engine": (engine := engine_of(1))}, rename=swap)
+        assert moment(engine) == moment(saved)
+        assert step(engine) == weights[::-1]
+
+
+@pytest.mark.parametrize(("stage", "width"), [(2, 1), (3, 1), (3, 2)])
+def test_a_rank_without_a_part_keeps_its_place_and_a_frozen_average_takes_no_moments(healthy, stage, width):
+    on_ranks(healthy, 2, with_an_average, secrets.token_hex(8), stage, width)

@@ -1,8 +1,12 @@
 """Lightning's hooks see the optimizers' states, and what they change there counts, as with its own files."""
 
 import copy
+import io
 
 import pytest
+import torch
+from lightning.fabric.utilities import move_data_to_device
+from lightning_utilities.core.apply_func import apply_to_collection
 
 from shardline import InvalidInputError
 from trainers import lightning_parts
@@ -29,13 +33,38 @@ def clear_a_moment_in_place(state):
     state["state"][0]["exp_avg"].zero_()
 
 
+def compress_the_moments(state):
+    for each in state["state"].values():
+        each["exp_avg"] = each["exp_avg"].bfloat16()
+
+
+def write_aside(state):
+    torch.save(state, file := io.BytesIO())
+    return look(torch.load(io.BytesIO(file.getvalue()), weights_only=True))
+
+
+def scaled(state):
+    return apply_to_collection(state, torch.Tensor, lambda each: each / 2 if each.ndim else each)
+
+
+def moved(state):
+    return move_data_to_device(state, "cpu")
+
+
+class WithOwnOption(Net):
+    def configure_optimizers(self):
+        return torch.optim.Adam([{"params": self.parameters(), "rank": self.global_rank}], 0.05)
+
+
 def resumed(kind, at_save, at_load, is_stock, is_file=False):
     """Return the weights after a second epoch, and what the hooks have returned on rank 0."""
     seen, path = [], None
 
     def hook(model, change):
         def call(checkpoint):
-            if change and (change is not look or model.trainer.is_global_zero):
+            if change in (scaled, moved):
+                checkpoint["optimizer_states"] = change(checkpoint["optimizer_states"])
+            elif change and (change is not look or model.trainer.is_global_zero):
                 seen.append(change(checkpoint["optimizer_states"][0]))
 
         return call
@@ -64,6 +93,11 @@ def resumes_as_with_files(kind, at_save, at_load, is_file=False):
         (Net, None, clear_a_moment_in_place, 1),
         (Net, halve_the_rate, None, 1),
         (Net, negate_the_moments, negate_the_moments, 2),
+        (Net, compress_the_moments, None, 1),
+        (Net, write_aside, compress_the_moments, 1),
+        (Net, scaled, scaled, 1),
+        (WithOwnOption, None, look, 2),
+        (WithZero, moved, moved, 2),
         (WithZero, None, look, 2),
         (WithZero, None, halve_the_rate, 2),
     ],
@@ -74,6 +108,17 @@ def test_a_job_resumes_as_with_files(job, kind, at_save, at_load, ranks):
 
 def test_a_file_has_what_the_hook_has_changed(job):
     job(resumes_as_with_files, Net, halve_the_rate, look, True)
+
+
+def clear_at_a_save():
+    (model := Net()).on_save_checkpoint = lambda checkpoint: checkpoint["optimizer_states"][0].clear()
+    make_trainer(max_epochs=1).fit(model, data())
+    make_trainer().test(restored := Net(seed=1), data(), ckpt_path="shardline", verbose=False)
+    assert weights_of(restored) == weights_of(model)
+
+
+def test_a_save_hook_may_clear_a_state(job):
+    job(clear_at_a_save)
 
 
 def look_outside_fit_and_at_a_snapshot():
@@ -97,6 +142,7 @@ def save_a_split_optimizer(kind, is_sharded):
     rates = []
     fit(lambda states: rates.append(states[0]["param_groups"][0]["lr"]), "looks")
     assert rates == [0.05]
+    fit(lambda states: states.append(moved({**states.pop()})), "rebuilds")
     for number, hook in enumerate([lambda states: negate_the_moments(states[0]), put_a_copy]):
         with pytest.raises(InvalidInputError, match="A hook has changed `optimizer_states`"):
             fit(hook, f"changes-{number}")

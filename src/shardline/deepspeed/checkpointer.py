@@ -15,6 +15,7 @@ from shardline.deepspeed.engine import EngineState
 from shardline.deepspeed.older import is_older
 from shardline.deepspeed.origins import with_masters_and_moments
 from shardline.torch.masters import refresh_masters, refresh_partitions
+from shardline.torch.modules import parameter_names
 from shardline.torch.tensors import identity_of
 
 
@@ -47,11 +48,19 @@ class Checkpointer(shardline.torch.Checkpointer):
 
     def fill(self, pinned: Pinned, state: State, **options: Unpack[RestoreOptions]) -> None:
         engines = _engines_in(state, contents := pinned.contents(**options))
-        options = with_masters_and_moments(options, contents, [f"{key}" for key in engines])
+        options = with_masters_and_moments(
+            options, contents, {f"{key}": each.layers.frozen() for key, each in engines.items()}
+        )
         contents = pinned.contents(**options)
         filled = {**state, **{key: engine.to_fill(contents, pinned.reader) for key, engine in engines.items()}}
-        split = [each for module in _modules_in(state) for each in module.parameters() if _has_plain_partition(each)]
-        with _whole_weights(() if engines or options.get("resize") else split):
+        modules = dict(_modules_in(state))
+        split = [each for module in modules.values() for each in module.parameters() if _has_plain_partition(each)]
+        ids = set(map(id, wholes := [] if engines or options.get("resize") else split))
+        aside = {name for name, each in parameter_names(modules).items() if each in ids} if ids else set()
+        pinned.reader = pinned.reader._replace(
+            aside=aside.union(*(each.layers.read_aside() for each in engines.values()))
+        )
+        with _whole_weights(wholes):
             restored, of_engines = self._fill(pinned, filled, options), tuple(f"{key}." for key in engines)
             others = (each for name, each in restored.items() if not name.startswith(of_engines))
             with_masters = {identity_of(each) for key in engines for each in state[key].module.parameters()}
@@ -68,11 +77,11 @@ class Checkpointer(shardline.torch.Checkpointer):
         return super().wait_before_step(optimizer.optimizer.optimizer if is_engine else optimizer)
 
 
-def _modules_in(value: object) -> Iterator[torch.nn.Module]:
+def _modules_in(value: object, prefix: str = "") -> Iterator[tuple[str, torch.nn.Module]]:
     if isinstance(value, torch.nn.Module) and not isinstance(value, DeepSpeedEngine):
-        yield value
-    for _, item in items_of(value) if isinstance(value, Mapping | list) else ():
-        yield from _modules_in(item)
+        yield prefix[:-1], value
+    for key, item in items_of(value) if isinstance(value, Mapping | list) else ():
+        yield from _modules_in(item, f"{prefix}{key}.")
 
 
 def _has_plain_partition(weight: Any) -> bool:

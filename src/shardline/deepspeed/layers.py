@@ -40,6 +40,14 @@ class Layers:
     def to_fill(self) -> torch.nn.Module:
         return self._stand_in({key: shards for key, each in self._weights.items() if (shards := _part_to_fill(each))})
 
+    def frozen(self) -> set[str]:
+        return {self._prefix + name for each, name in self.names.items() if not each.requires_grad}
+
+    def read_aside(self) -> set[str]:
+        """The weights of which this rank has no part."""
+        split = (each for each in self.names if hasattr(each, "ds_tensor"))
+        return {self._prefix + self.names[each] for each in split if not own_piece(each).length}
+
     def own_entries(self) -> dict[str, Any]:
         """Under stage 3, DeepSpeed's files give each rank its own back."""
         return {saved_name(key): each for key, each in self._others.items()} if self._is_split else {}

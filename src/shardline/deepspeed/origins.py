@@ -3,7 +3,7 @@
 A weight's master, its moments and its group are saved under names of their own, and must go where the weight goes.
 """
 
-from collections.abc import Collection
+from collections.abc import Mapping
 
 from shardline import RestoreOptions
 from shardline.adapter import Contents, beginnings
@@ -11,8 +11,13 @@ from shardline.adapter import Contents, beginnings
 _MOVED_AWAY = "shardline_moved_away"
 
 
-def with_masters_and_moments(options: RestoreOptions, contents: Contents, engines: Collection[str]) -> RestoreOptions:
-    """Extend the `rename` to them, unless it names them itself. `engines` are the state's keys that have one."""
+def with_masters_and_moments(
+    options: RestoreOptions, contents: Contents, engines: Mapping[str, set[str]]
+) -> RestoreOptions:
+    """Extend the `rename` to them, unless it names them itself.
+
+    `engines` has the full names of each engine's frozen weights, by its key in the state. Those take nothing along.
+    """
     if not options.get("rename"):
         return options
     new_names, more = contents.new_names, dict[str, str]()
@@ -33,7 +38,8 @@ def with_masters_and_moments(options: RestoreOptions, contents: Contents, engine
             key = next((each for each in beginnings(rest) if f"{saved}.module.{each}" in new_names), None)
             if key is None or (weight := new_names[f"{saved}.module.{key}"]) == f"{engine}.module.{key}":
                 continue
-            if taker := next((each for each in engines if weight.startswith(f"{each}.module.")), None):
+            taker = next((each for each in engines if weight.startswith(f"{each}.module.")), None)
+            if taker and weight not in engines[taker]:
                 more[name] = f"{taker}.{kind}.{weight.removeprefix(f'{taker}.module.')}{rest.removeprefix(key)}"
             elif f"{engine}.module.{key}" not in contents:  # The weight begins afresh.
                 more[name] = f"{_MOVED_AWAY}.{name}"

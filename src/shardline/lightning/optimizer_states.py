@@ -5,7 +5,8 @@ restored in place.
 """
 
 import json
-from collections.abc import Callable, Iterator
+from collections import OrderedDict
+from collections.abc import Callable, Iterator, Mapping
 from itertools import count
 from typing import Any
 
@@ -17,7 +18,7 @@ from shardline.torch.by_name import OTHER_STATE
 from shardline.torch.optimizers import is_numbered
 from shardline.torch.split_optimizers import stand_in_for_zero
 from shardline.torch.template import TorchTemplate
-from shardline.torch.tensors import Sharder
+from shardline.torch.tensors import PLAIN_TYPES, Sharder, bytes_of, parts_of
 
 WITHOUT_MOMENTS = "shardline_without_moments"
 """Marks a state in which a hook has changed only other entries than "state". That one is left out."""
@@ -28,22 +29,37 @@ __reversed__ __ror__ __setitem__ clear copy get items keys pop popitem setdefaul
 class ShownState(dict[str, Any]):
     """An optimizer's state, which fills itself at its first use."""
 
-    def __init__(self, make: Callable[[], dict[str, Any]], is_changed: bool = False) -> None:
+    _make: Callable[[], dict[str, Any]]
+    _traces: dict[str, Any]
+    was_used: bool
+    is_changed: bool
+
+    def __new__(cls, *arguments: Any, **keywords: Any) -> Any:
+        """Code that maps a collection, as Lightning's does, calls its type with the new items."""
+        return dict(*arguments, **keywords)
+
+    @classmethod
+    def of(cls, make: Callable[[], dict[str, Any]], is_changed: bool = False) -> "ShownState":
         """It `is_changed` from the start if a hook has changed it at the save."""
-        self._make, self._traces = make, dict[str, Any]()
-        self.was_used, self.is_changed = False, is_changed
+        state = dict.__new__(cls)
+        state._make, state._traces, state.was_used, state.is_changed = make, {}, False, is_changed
+        return state
 
     def fill(self) -> None:
         if not self.was_used:
             dict.update(self, state := self._make())
             self._traces, self.was_used = {key: list(_trace_of(each)) for key, each in state.items()}, True
 
-    def changed_keys(self) -> set[str]:
-        keys = self._traces.keys() | self.keys() if self.was_used else set()
-        return {key for key in keys if key not in self or not _is_as_traced(self[key], self._traces.get(key, []))}
+    def changed_keys(self, left: Mapping[str, Any]) -> set[str]:
+        """`left` is what the hooks have left in its place. New containers around the same leaves are no change."""
+        if left is self and not self.was_used:
+            return set()
+        keys = self._traces.keys() | left.keys()
+        return {key for key in keys if key not in left or not _is_as_traced(left[key], self._traces.get(key, []))}
 
     def __reduce_ex__(self, _: object) -> Any:
-        return dict, (self.copy(),)
+        """By default `torch.load` calls no other mapping's type."""
+        return OrderedDict, (self.copy(),)
 
 
 def _filling_first(name: str) -> Callable[..., Any]:
@@ -70,7 +86,19 @@ def _trace_of(value: Any) -> Iterator[tuple[Any, Any]]:
 
 def _is_as_traced(value: Any, trace: list[tuple[Any, Any]]) -> bool:
     now = list(_trace_of(value))
-    return len(now) == len(trace) and all(a[0] is b[0] and a[1] == b[1] for a, b in zip(now, trace, strict=True))
+    return len(now) == len(trace) and all(
+        mark == old_mark if leaf is old else _is_only_moved(old, leaf) and old._version == old_mark
+        for (leaf, mark), (old, old_mark) in zip(now, trace, strict=True)
+    )
+
+
+def _is_only_moved(old: Any, new: Any) -> bool:
+    """Whether a hook has put the same tensor on another device."""
+    if not (torch.is_tensor(old) and type(new) is type(old) and (old.dtype, old.shape) == (new.dtype, new.shape)):
+        return False
+    pair = [parts_of(each)[-1] for each in (old, new)]
+    is_readable = all(type(each) in PLAIN_TYPES and each.layout == torch.strided and not each.is_meta for each in pair)
+    return is_readable and pair[0].device != pair[1].device and torch.equal(*(bytes_of(each.cpu()) for each in pair))
 
 
 class StatesToSave:
@@ -83,7 +111,7 @@ class StatesToSave:
 
     def show(self, optimizer: Any) -> ShownState:
         own = stand_in_for_zero("optimizers", optimizer, is_restoring=False)
-        state = ShownState(lambda: _with_own_containers(own.state_dict()))
+        state = ShownState.of(lambda: _with_own_containers(own.state_dict()))
         self._shown[id(optimizer)] = state, own is not optimizer or self._are_sharded
         return state
 
@@ -91,18 +119,17 @@ class StatesToSave:
         """Leave in the checkpoint only what the hooks have changed."""
         shown, self._shown, states = self._shown, {}, checkpoint.get("optimizer_states", [])
         for number, (state, optimizer) in enumerate(zip(states, optimizers, strict=False)):
-            if isinstance(state, ShownState) and not state.was_used:
+            if (isinstance(state, ShownState) and not state.was_used) or not state:
                 states[number] = {}
-            elif state and id(optimizer) in shown:
+            elif id(optimizer) in shown:
                 states[number] = self._changes_in(state, *shown[id(optimizer)])
 
     def _changes_in(self, left: Any, shown: ShownState, is_part: bool) -> dict[str, Any]:
         if not shown.was_used:  # The hook has brought a state of its own.
             return {**left}
-        changed = shown.changed_keys()
-        if left is shown and not changed:
+        if not (changed := shown.changed_keys(left)):
             return {}
-        has_its_moments = "state" in left and "state" not in changed and left["state"] is shown["state"]
+        has_its_moments = "state" in left and "state" not in changed
         if self._are_sharded or (is_part and not has_its_moments):
             raise InvalidInputError(
                 "A hook has changed `optimizer_states`, and this optimizer is split among the ranks and saved in "
@@ -140,6 +167,7 @@ class _Taker:
 
 def read_state(pinned: Pinned, name: str) -> dict[str, Any]:
     """Return all of an optimizer's state as a file has it, with numbers for its parameters."""
+    pinned.reader = pinned.reader._replace(may_differ={name})  # A file has the first rank's values too.
     contents, prefix = pinned.contents(), f"{name}.param_groups."
     lists = pinned.read_aside(each for each in contents.names_under(prefix) if each.endswith(".params")).values()
     keys = [names[0] for each in lists if isinstance(each, str) for names in json.loads(each)]

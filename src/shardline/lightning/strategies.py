@@ -1,7 +1,7 @@
 """Lightning's strategies, with their checkpoints in Shardline. Each loads a step when and as its base loads a file."""
 
 import copy
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
@@ -77,6 +77,8 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
 
     _loading: Step | None = None
     """The step from which `fit` has its weights, until the optimizers exist and have been filled too."""
+    _shown: Mapping[int, ShownState] = {}
+    """What the load hooks have got for its optimizers, by their numbers."""
     _keys: Mapping[str, str] | None = {}
     """The module's key for each key of the weights that are being loaded, or None if it has them already."""
 
@@ -85,7 +87,7 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
         self._optimized_at_first: set[torch.Tensor] = optimized(trainer)
 
     def teardown(self) -> None:
-        self._loading = None
+        self._loading, self._shown = None, {}
         super().teardown()
 
     def load_step(self, step: Step) -> dict[str, Any]:
@@ -94,7 +96,8 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
         self._loading, self._keys = step if self.is_fitting else None, step.keys.present(module, weights)
         for number, changes in enumerate(states := checkpoint.get("optimizer_states", [])):
             if not changes or WITHOUT_MOMENTS in changes:
-                states[number] = ShownState(partial(step.optimizer_state, number, changes), is_changed=bool(changes))
+                states[number] = ShownState.of(partial(step.optimizer_state, number, changes), bool(changes))
+        self._shown = {number: each for number, each in enumerate(states) if isinstance(each, ShownState)}
         if key != "state_dict":
             checkpoint[key] = weights
         elif TABLE in checkpoint:
@@ -121,14 +124,25 @@ class ShardlineDDPStrategy(SavesToShardline, DDPStrategy):
         module, step, self._loading = self.lightning_module, self._loading, None
         if may_thaw(module.trainer):
             thaw(module, optimized(module.trainer) - self._optimized_at_first)
-        pairs = list(zip(self.optimizers, checkpoint["optimizer_states"], strict=False))
+        shown, self._shown = self._shown, {}
         if not step:
             super().load_optimizer_state_dict(checkpoint)
             return
-        # Every rank makes this restore, whatever the hooks have done to a state on each.
-        in_store = {at: each for at, (each, state) in enumerate(pairs) if isinstance(state, ShownState) or not state}
+        in_store, loads = {}, list[Callable[[], object]]()
+        for at, (optimizer, state) in enumerate(zip(self.optimizers, checkpoint["optimizer_states"], strict=False)):
+            is_shown = isinstance(state, ShownState)
+            if not (is_shown or state):
+                in_store[at] = optimizer
+                continue
+            own = state if is_shown else shown.get(at)
+            changed = {"state"} if own is None else own.changed_keys(state)
+            if is_shown or not changed:  # Every rank makes this restore, whatever the hooks have changed on each.
+                in_store[at] = optimizer
+            if "state" in changed:  # A hook that has made the moments may rely on torch's cast.
+                loads.append(partial(optimizer.load_state_dict, {**state}))
+            elif changed or (own is not None and own.is_changed):
+                loads.append(partial(load_state_dict_uncast, optimizer, {**state}, lambda _: None))
         if in_store:
             step.fill_optimizers(module, in_store)
-        for optimizer, state in pairs:
-            if (state.is_changed or state.changed_keys()) if isinstance(state, ShownState) else state:
-                load_state_dict_uncast(optimizer, {**state}, lambda _: None)
+        for load in loads:
+            load()

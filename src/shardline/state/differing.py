@@ -21,6 +21,8 @@ class Reader(NamedTuple):
     rank: int
     world_size: int
     may_differ: Container[str]
+    aside: Container[str] = ()
+    """The tensors that an adapter reads in other boxes than the rank holds, which so say nothing of its place."""
 
     def takes_any_copy(self, name: str) -> bool:
         return any(each in self.may_differ for each in beginnings(name))
@@ -125,7 +127,7 @@ class DifferingValues:
         if not (self._saved.is_own and self._has_its_boxes()):
             return False
         asked, saved = self._share_in(self._asked), self._share_in(self._saved.own_leaves)
-        if not all(map(self._is_own_leaf, asked - saved)):
+        if not all(name in self._reader.aside or self._is_own_leaf(name) for name in asked - saved):
             return False
         if saved <= asked:
             return True
@@ -133,11 +135,14 @@ class DifferingValues:
         return all(share == saved for share in self._copies().shares_of(saved) if asked <= share)
 
     def _has_its_boxes(self) -> bool:
-        """A tensor that is new, or has been resized, shows nothing."""
+        """A tensor that is new, or has been resized, shows nothing. Nor does a whole one beside any that is split."""
         if (marks := self._saved.own_boxes) is None:
             return True
-        pairs = ((box, self._saved.listing.get(box.name)) for box in self._boxes())
-        return are_among((box for box, was in pairs if was and was.is_array and was.shape == box.global_shape), marks)
+        pairs = (
+            (box, self._saved.listing.get(box.name)) for box in self._boxes() if box.name not in self._reader.aside
+        )
+        boxes = [box for box, was in pairs if was and was.is_array and was.shape == box.global_shape]
+        return are_among([box for box in boxes if all(box.shape) and box.shape != box.global_shape] or boxes, marks)
 
     def _is_own_leaf(self, name: str) -> bool:
         """Some leaves are stored in parts, whose names begin with theirs."""

@@ -106,14 +106,18 @@ class Blanks:
         return _as_noted(zeros(saved.shape, dtype, note.order, device_named(note.device)), note)
 
     def are_split_as_saved(self, tensors: Mapping[str, torch.Tensor]) -> bool:
-        """Only those count that are plain or DTensors, both now and in the checkpoint."""
+        """Only those count that are plain or DTensors, both now and in the checkpoint.
+
+        Beside any that is split, one that is whole now shows nothing.
+        """
         kinds_seen = {
             (self._notes.get(name), getattr(tensor, "_spec", None)): (name, tensor)
             for name, tensor in tensors.items()
             if type(tensor) in (*PLAIN_TYPES, kinds.DTensor) and not says_where_it_lies(tensor)
         }
         pairs = ((self.note(name), tensor) for name, tensor in kinds_seen.values())
-        return all(note.split == _note_of(tensor).split for note, tensor in pairs if note)
+        splits = [(note.split, _note_of(tensor).split) for note, tensor in pairs if note]
+        return all(was == now for was, now in [each for each in splits if each[1]] or splits)
 
     def _twin_of(self, saved: Tensor, note: TensorNote) -> torch.Tensor | None:
         """Tensors that were saved alike may lie differently now, as when only some layers have become parallel.

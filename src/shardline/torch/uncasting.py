@@ -65,7 +65,13 @@ def _load_optimizer(optimizer: torch.optim.Optimizer, state: Any, former_dtype: 
     cast = list(filter(is_only_cast, loaded))
     # An optimizer that saves its entries in another dtype than it works with would now save just what it was given.
     again = _entries_in(optimizer.state_dict()) if cast else {}
-    uncast = {path: given[path].to(loaded[path].device) for path in cast if not _is_same(saved[path], again.get(path))}
+    altered = {path for path in cast if not _is_same(saved[path], again.get(path))}
+    # By chance the cast may leave an entry exact, as it does zeros. But one that the optimizer saves in the same dtype,
+    # and that is not exact, shows that it works in that dtype too.
+    in_use = {saved[path].dtype for path in altered if getattr(again.get(path), "dtype", None) == saved[path].dtype}
+    uncast = {
+        path: given[path].to(loaded[path].device) for path in cast if path in altered or saved[path].dtype in in_use
+    }
     for at, each in parameters.items():
         optimizer.state[each] = _mended((at,), optimizer.state[each], given, uncast)
 

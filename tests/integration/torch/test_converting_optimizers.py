@@ -104,3 +104,17 @@ def test_a_moment_that_really_has_another_dtype_keeps_it(ckpt, dtype, moments, h
     ckpt.commit(1, saved := state_of(dtype, moments, **hooks))
     ckpt.restore(restored := state_of(dtype, **hooks))
     assert is_identical(moment_in(restored), moment_in(saved))
+
+
+def test_so_does_one_that_the_cast_happens_to_leave_exact(ckpt):
+    def made():
+        optimizer = torch.optim.SGD((model := torch.nn.Linear(4, 4, dtype=torch.bfloat16)).parameters())
+        optimizer.register_state_dict_post_hook(as_dtype(torch.float32))
+        return {"model": model, "optimizer": optimizer}
+
+    model, optimizer = (saved := made()).values()
+    optimizer.state[model.weight]["moment"] = torch.zeros(4, 4)
+    optimizer.state[model.bias]["moment"] = torch.full((4,), 1 / 3)
+    ckpt.commit(1, saved)
+    ckpt.restore(restored := made())
+    assert [each["moment"].dtype for each in restored["optimizer"].state.values()] == [torch.float32] * 2

@@ -87,3 +87,16 @@ def test_a_rank_gets_its_own_value_only_with_its_own_boxes(healthy, has_marks):
     moves = MOVE + MOVE_BY_HAND * has_marks
     found = on_ranks(healthy, 2, outcomes, secrets.token_hex(8), KEEP_THEIR_PLACES + moves, has_marks)
     assert found == [[rank] * len(KEEP_THEIR_PLACES) + ["refused"] * len(moves) for rank in range(2)]
+
+
+def resume_with_a_whole_teacher(store, run):
+    with Checkpointer(store, run, timeout=PATIENCE) as ckpt:
+        ckpt.commit(1, {"model": LAYOUTS["rows"](), "teacher": LAYOUTS["rows"](), "place": dist.get_rank()})
+        ckpt.restore(state := {"model": LAYOUTS["rows"](), "teacher": LAYOUTS["whole"](), "place": None})
+        with pytest.raises(InvalidInputError, match="'place' was saved with different values"):
+            ckpt.restore({"model": LAYOUTS["columns"](), "teacher": LAYOUTS["whole"](), "place": None})
+    return state["place"]
+
+
+def test_a_whole_tensor_shows_nothing_beside_one_that_is_split_as_it_was(healthy):
+    assert on_ranks(healthy, 2, resume_with_a_whole_teacher, secrets.token_hex(8)) == [0, 1]

@@ -83,6 +83,31 @@ def test_an_average_keeps_the_moments_of_the_weights_that_it_replaces(ckpt):
     assert torch.allclose(state["optimizer"].state[state["model"].a.weight]["exp_avg"], saved["model"].a.weight / 10)
 
 
+@pytest.mark.parametrize("order", [("ema", "a"), ("a", "ema")])
+@pytest.mark.parametrize("is_swap", [False, True])
+@pytest.mark.parametrize("is_in_the_optimizer", [False, True])
+def test_so_does_a_frozen_one_within_the_model(ckpt, order, is_swap, is_in_the_optimizer):
+    def made():
+        (model := heads(*order)).ema.requires_grad_(False)
+        return {"model": model, "adam": torch.optim.Adam((model if is_in_the_optimizer else model.a).parameters())}
+
+    (weight := (saved := made())["model"].a.weight).grad = torch.rand(2, 2)
+    saved["adam"].step()
+    ckpt.commit(1, saved)
+    rename = {"model.ema": "model.a"} | ({"model.a": "model.ema"} if is_swap else {})
+    ckpt.restore(state := made(), rename=rename, missing="raise" if is_swap else "skip")
+    assert torch.equal(restored := state["model"].a.weight, saved["model"].ema.weight)
+    assert [id(each) for each in state["adam"].state] == [id(restored)]
+    assert torch.equal(state["adam"].state[restored]["exp_avg"], saved["adam"].state[weight]["exp_avg"])
+
+
+def test_two_trained_weights_never_share_moments(ckpt):
+    del (saved := trained(heads("a", "b")))["optimizer"].state[saved["model"].b.weight]
+    ckpt.commit(1, saved)
+    ckpt.restore(state := fresh(heads("a", "b")), rename={"model.a": "model.b", "model.b": "model.a"})
+    assert [id(each) for each in state["optimizer"].state] == [id(state["model"].b.weight)]
+
+
 @pytest.mark.parametrize("missing", ["raise", "skip"])
 @pytest.mark.parametrize("key", ["adam", "optimizer"], ids=["before the model", "after it"])
 def test_moments_follow_a_module_s_own_new_names(ckpt, key, missing):

@@ -134,6 +134,22 @@ def test_a_key_that_is_added_later_is_applied_once(branch):
         )
 
 
+def test_the_pairs_outlast_a_job_without_them(branch):
+    for wanted, rename in (2, {"ema": "model"}), (12, None), (22, {"ema": "model"}):
+        state = {"model": layer(0), "ema": layer(0)}
+        assert run_script(branch, state, rename=rename, missing="skip")["model"] == wanted
+
+
+def test_a_job_reads_its_own_saves_with_one_rename_again_and_again(branch):
+    for _ in range(2):
+        with branch() as ckpt:
+            last = ckpt.restore({"net": layer(0)}, rename={"model": "net"})
+            for step in last + 1, last + 2:
+                ckpt.commit(step, {"net": layer(0), "ema": layer(step)})
+                ckpt.restore(state := {"spare": layer(0)}, rename={"ema": "spare"})
+                assert values(state) == {"spare": step}
+
+
 def test_a_checkpoint_that_does_not_record_its_rename_is_judged_by_its_names(branch, monkeypatch):
     rename = {"model": "model.policy"}
     with monkeypatch.context() as as_in_an_earlier_release:

@@ -142,7 +142,7 @@ class Pinned:
             trees, positions = self._trees(own.trees), np.frombuffer(own.positions, "<i4").tolist()
             values = {name: own.values[positions[number]] for tree in trees for name, number in tree.own.items()}
             saved = Saved(contents, trees, values, is_own=True, own_boxes=own.boxes)
-            others = filter(saved.is_of_other_ranks, held_names)
+            others = (name for name in held_names if name not in self.reader.aside and saved.is_of_other_ranks(name))
             if not any(name in contents or contents.has_under(f"{name}.") for name in others):
                 return saved
         if not (trees := [tree for tree in self.trees_of_all_ranks.values() if tree.is_exact]):

@@ -44,11 +44,11 @@ def left_to_rename(rename: Rename, pinned: Pinned, names: Callable[[], Collectio
 
 def pairs_in_effect(rename: Rename | None, applied: Rename | None, pinned: Pinned) -> Pairs:
     """Return those that the state has behind it, after a restore with `rename` of which `applied` was left."""
+    earlier = (None if pinned.is_of_parent else _stored_in(pinned)) or set()
     if not callable(rename):
-        return {(f"{old}", f"{new}") for old, new in (rename or {}).items()}
+        return {(f"{old}", f"{new}") for old, new in (rename or {}).items()} | earlier
     new_names = pinned.contents(rename=applied).new_names if applied else {}
-    earlier = None if pinned.is_of_parent else _stored_in(pinned)
-    return {_pair_of(old, new) for old, new in new_names.items() if old != new} | (earlier or set())
+    return {_pair_of(old, new) for old, new in new_names.items() if old != new} | earlier
 
 
 def entry_for(pairs: Pairs) -> dict[str, AnyCopy]:
