@@ -12,6 +12,6 @@ An independent tester found it, while trying to break the rule that an optimizer
 
 **Cost.** None.
 
-**Still open.** If all entries are exact, as they may be before the first step, they still come back as bfloat16, as from a file. To repeat it, leave the bias's moment at zero in that test. Such a checkpoint is the same as that of an optimizer which works in bfloat16 and saves in float32.
+**Still open.** If all entries are exact, as they may be before the first step, they still come back as bfloat16, as from a file. That test shows it, as an expected failure. Such a checkpoint is the same as that of an optimizer which works in bfloat16 and saves in float32.
 
 **Likely rule.** Have the save note the dtype of each entry in `optimizer.state`.

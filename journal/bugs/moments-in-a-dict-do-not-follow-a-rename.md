@@ -9,3 +9,5 @@ An independent tester found it, while trying to break [the fix for renamed weigh
 **Cause.** A dict does not show which parameters its keys stand for.
 
 **Likely rule.** Find the model for torch's names as `torch/matching.py` does, and extend the `rename` to the state. A numbered dict needs the saved order of parameters, or must be refused.
+
+**Test.** `test_so_do_those_in_a_dict` in `tests/integration/torch/test_renamed_weights.py`, an expected failure.

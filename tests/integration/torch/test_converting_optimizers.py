@@ -6,6 +6,7 @@ import secrets
 import pytest
 import torch
 from harness import PATIENCE
+from open_bugs import beside_a_control, demand
 from torch_ranks import is_identical
 
 from shardline import PerRank
@@ -106,7 +107,8 @@ def test_a_moment_that_really_has_another_dtype_keeps_it(ckpt, dtype, moments, h
     assert is_identical(moment_in(restored), moment_in(saved))
 
 
-def test_so_does_one_that_the_cast_happens_to_leave_exact(ckpt):
+@beside_a_control("other", 1 / 3, 0.0, reason="If all entries are exact, nothing shows which dtype they had.")
+def test_so_does_one_that_the_cast_happens_to_leave_exact(ckpt, other):
     def made():
         optimizer = torch.optim.SGD((model := torch.nn.Linear(4, 4, dtype=torch.bfloat16)).parameters())
         optimizer.register_state_dict_post_hook(as_dtype(torch.float32))
@@ -114,7 +116,8 @@ def test_so_does_one_that_the_cast_happens_to_leave_exact(ckpt):
 
     model, optimizer = (saved := made()).values()
     optimizer.state[model.weight]["moment"] = torch.zeros(4, 4)
-    optimizer.state[model.bias]["moment"] = torch.full((4,), 1 / 3)
+    optimizer.state[model.bias]["moment"] = torch.full((4,), other)
     ckpt.commit(1, saved)
     ckpt.restore(restored := made())
-    assert [each["moment"].dtype for each in restored["optimizer"].state.values()] == [torch.float32] * 2
+    dtypes = [each["moment"].dtype for each in restored["optimizer"].state.values()]
+    demand(dtypes == [torch.float32] * 2, f"They came back as {dtypes}.")

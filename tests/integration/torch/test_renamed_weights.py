@@ -6,6 +6,7 @@ import secrets
 import pytest
 import torch
 from harness import PATIENCE
+from open_bugs import demand, open_bug
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 from torch.distributed.fsdp import fully_shard
@@ -74,6 +75,16 @@ def test_so_do_those_that_torch_has_named(ckpt):
     ckpt.commit(1, saved | {"optimizer": get_optimizer_state_dict(*saved.values())})
     ckpt.restore(state := fresh(heads("head")), rename={"model.aux": "model.head"})
     assert has_own_moments(state["optimizer"])
+
+
+@open_bug("Moments in a dict keep their names under a `rename` of their weights.")
+def test_so_do_those_in_a_dict(ckpt):
+    saved, state = (trained(heads("a", "b")) for _ in range(2))
+    ckpt.commit(1, saved | {"optimizer": get_optimizer_state_dict(*saved.values())})
+    state["optimizer"] = get_optimizer_state_dict(*state.values())
+    ckpt.restore(state, rename={"model.a": "model.b", "model.b": "model.a"})
+    moment = state["optimizer"]["state"]["a.weight"]["exp_avg"]
+    demand(torch.allclose(moment, state["model"].a.weight / 10), "It has the other layer's moment.")
 
 
 def test_an_average_keeps_the_moments_of_the_weights_that_it_replaces(ckpt):
