@@ -6,6 +6,7 @@ import secrets
 import pytest
 import torch
 from harness import PATIENCE
+from open_bugs import demand, open_bug
 from torch import nn
 from torch.distributed.checkpoint.state_dict import get_optimizer_state_dict
 from torch.distributed.fsdp import fully_shard
@@ -76,11 +77,46 @@ def test_so_do_those_that_torch_has_named(ckpt):
     assert has_own_moments(state["optimizer"])
 
 
+@open_bug("Moments in a dict keep their names under a `rename` of their weights.")
+def test_so_do_those_in_a_dict(ckpt):
+    saved, state = (trained(heads("a", "b")) for _ in range(2))
+    ckpt.commit(1, saved | {"optimizer": get_optimizer_state_dict(*saved.values())})
+    state["optimizer"] = get_optimizer_state_dict(*state.values())
+    ckpt.restore(state, rename={"model.a": "model.b", "model.b": "model.a"})
+    moment = state["optimizer"]["state"]["a.weight"]["exp_avg"]
+    demand(torch.allclose(moment, state["model"].a.weight / 10), "It has the other layer's moment.")
+
+
 def test_an_average_keeps_the_moments_of_the_weights_that_it_replaces(ckpt):
     ckpt.commit(1, saved := trained(heads("a")) | {"ema": heads("a")})
     ckpt.restore(state := fresh(heads("a")), rename={"ema": "model"})
     assert torch.equal(state["model"].a.weight, saved["ema"].a.weight)
     assert torch.allclose(state["optimizer"].state[state["model"].a.weight]["exp_avg"], saved["model"].a.weight / 10)
+
+
+@pytest.mark.parametrize("order", [("ema", "a"), ("a", "ema")])
+@pytest.mark.parametrize("is_swap", [False, True])
+@pytest.mark.parametrize("is_in_the_optimizer", [False, True])
+def test_so_does_a_frozen_one_within_the_model(ckpt, order, is_swap, is_in_the_optimizer):
+    def made():
+        (model := heads(*order)).ema.requires_grad_(False)
+        return {"model": model, "adam": torch.optim.Adam((model if is_in_the_optimizer else model.a).parameters())}
+
+    (weight := (saved := made())["model"].a.weight).grad = torch.rand(2, 2)
+    saved["adam"].step()
+    ckpt.commit(1, saved)
+    rename = {"model.ema": "model.a"} | ({"model.a": "model.ema"} if is_swap else {})
+    ckpt.restore(state := made(), rename=rename, missing="raise" if is_swap else "skip")
+    assert torch.equal(restored := state["model"].a.weight, saved["model"].ema.weight)
+    assert [id(each) for each in state["adam"].state] == [id(restored)]
+    assert torch.equal(state["adam"].state[restored]["exp_avg"], saved["adam"].state[weight]["exp_avg"])
+
+
+def test_two_trained_weights_never_share_moments(ckpt):
+    del (saved := trained(heads("a", "b")))["optimizer"].state[saved["model"].b.weight]
+    ckpt.commit(1, saved)
+    ckpt.restore(state := fresh(heads("a", "b")), rename={"model.a": "model.b", "model.b": "model.a"})
+    assert [id(each) for each in state["optimizer"].state] == [id(state["model"].b.weight)]
 
 
 @pytest.mark.parametrize("missing", ["raise", "skip"])
