@@ -241,11 +241,12 @@ Each line states what holds today. A † marks a page of which a later one has r
 - [Checking snapshots on real processes](checking-snapshots.md) †: Jobs with snapshots have a run of their own in that checker, with its own floors.
 - [Narrower excuses](narrower-excuses.md) †: An excuse needs a cause in the record, and ends when that does.
 - [A thousand saves in a row](soak.md): A thousand disturbed saves must leave memory, descriptors and disks level.
-- [Three sizes of test run](quick-tests.md): `make test` runs one list that has a test of each promise, and `make test-all` runs the rest.
+- [Three sizes of test run](quick-tests.md) †: `make test` runs one list that has a test of each promise, and `make test-all` runs the rest.
 - [A tiny run of each benchmark](checks/benchmarks-in-ci.md): Each benchmark has a tiny run among the tests.
 - [The benchmark's workload](benchmark-workload.md): The benchmark's state has the real job's shape, and each item is a hash of its position, so every byte is checked.
 - [One command for the headline](one-command-for-the-headline.md): One command measures the day of all three targets, and labels each input that is only assumed.
 - [Folders that show the design, and the field's own words](regrouping.md): Folders follow the design and names are the field's own. Pages from before that keep the old words.
+- [CI on 8 cores](ci-on-8-cores.md): Random runs and searches are in `make test-large`, and all other tests run side by side in CI.
 
 ## Measurements and trials
 

@@ -1,5 +1,7 @@
 # Three sizes of test run
 
+> **Replaced in part.** [CI on 8 cores](ci-on-8-cores.md) has a fourth size, and runs more tests at once.
+
 **Problem.** `make test` is the second thing that a newcomer runs, and it ran everything. That was 122 CPU minutes. Our last such run
 took 21 min 44 s with 10 processes on 32 busy cores, and its tests' times added up to 149 minutes.
 

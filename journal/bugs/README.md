@@ -435,6 +435,7 @@ An empty mount point looks like a new store or a deleted run, and a deleted stor
 - [A dead job's agents take ten minutes to stop once its store is deleted](sigterm-waits-for-a-dead-jobs-deleted-store.md)
 - [A service agent that starts before the mount serves no job](a-service-agent-starts-before-the-mount.md)
 - [A run's folder that is away for a moment ends the job](an-absent-folder-ends-the-job.md)
+- [After a run's folder is deleted, `shardline run` of another run does not exit](a-deleted-run-holds-up-later-jobs.md)
 
 ### A reader could not reach the job's coordinator
 
@@ -451,6 +452,7 @@ In a folder or a bucket such a reader runs a coordinator of its own, which sees 
 - [Beside a lost job, a reader waited at every restore](a-reader-waited-at-every-restore.md)
 - [A reader of `"held"` gets the last commit in a passing fault](a-reader-goes-back-in-a-passing-fault.md)
 - [A job stops saving when its machine's address changes](a-change-of-address-stops-the-job.md)
+- [An address that is gone for a moment moves the agent to a private bridge for good](a-flap-moves-the-agent-for-good.md)
 
 ### The agent's rights were not the job's
 
@@ -468,6 +470,8 @@ An agent outlives its job and serves others, so its key, endpoint and access may
 - [A hung job lent its expired key over a good one](an-expired-key-is-lent-over-a-good-one.md)
 - [A job's variables are ignored if an agent is still there](a-lingering-agent-ignores-the-jobs-variables.md)
 - [One `status` as root locked a run's owner out](status-as-root-locks-the-owner-out.md)
+- [After a kill, a reader waits ten seconds for its own agent](a-reader-waits-for-its-own-agent.md)
+- [A replaced agent keeps the ports, and the restart holds no snapshot](a-replaced-agent-keeps-the-ports.md)
 
 ### A wait had no end, or no need
 
@@ -753,6 +757,8 @@ A name does not say whether its key was `3` or `"3"`, nor what container held it
 - [`planner_data` split names at every dot](planner-data-splits-at-every-dot.md)
 - [A branch's restart applied its `rename` again](a-branch-renamed-twice.md)
 - [JAX drops some gained entries](jax-drops-some-gained-entries.md)
+- [A branch forgot its pairs of names](a-branch-forgot-its-pairs-of-names.md)
+- [A branch could read its own average only once](a-branch-could-read-its-own-average-only-once.md)
 
 ### A value's owner was guessed from a rank's tensors
 
@@ -776,6 +782,9 @@ A meter may belong to a stage's layers or to a rank's data, and both look the sa
 - [A replica gets another replica's schedule](a-replica-gets-another-replica-s-schedule.md)
 - [A scheduler loses the keys that only its stage saved](a-scheduler-loses-keys-that-only-its-stage-saved.md)
 - [Another mesh of the same size got the old ranks' values](another-mesh-got-the-old-ranks-values.md)
+- [A load hook's look was refused for an option that differed by rank](a-look-was-refused-for-an-option-that-differed.md)
+- [ZeRO-3 refused a rank that had no part of some weight](zero-3-refused-a-rank-without-a-part.md)
+- [One tensor in another form cost a rank its place](one-whole-tensor-cost-a-rank-its-place.md)
 
 ### Optimizers and schedulers go by position
 
@@ -799,6 +808,8 @@ PyTorch numbers parameters and groups, and a scheduler keeps lists by those numb
 - [A scheduler's list of functions bars a restore with other groups](a-scheduler-s-functions-bar-a-restore.md)
 - [A scheduler does not follow the groups of a `ZeroRedundancyOptimizer`](a-scheduler-does-not-follow-the-groups-of-a-zero-redundancy-optimizer.md)
 - [A scheduler's own list was cut to the number of parameter groups](a-scheduler-s-list-was-cut-to-the-groups.md)
+- [A frozen average cost the weights their moments](a-frozen-average-cost-the-weights-their-moments.md)
+- [Moments in a dict do not follow a `rename`](moments-in-a-dict-do-not-follow-a-rename.md)
 
 ### Two names shared one memory
 
@@ -835,6 +846,8 @@ NumPy, JAX and ml_dtypes call some casts safe that wrap, round or give NaN, and 
 - [A strong JAX array came back weakly typed](jax-strong-array-comes-back-weak.md)
 - [A restore undid an optimizer's own loading code](an-optimizer-s-own-loading-was-undone.md)
 - [A typed JAX key came back as another generator's](a-jax-key-changed-its-generator.md)
+- [Moments that a Lightning hook had compressed could not resume](a-hook-s-compressed-moments-could-not-resume.md)
+- [A float32 master that was exact in bfloat16 came back as that](an-exact-float32-master-came-back-as-bfloat16.md)
 
 ## Adapters and files
 
@@ -896,6 +909,10 @@ Our tests had followed our own recipes, while ordinary programs use hooks, callb
 - [A Transformers branch could not name its parent's best step](a-transformers-branch-could-not-name-its-parent-s-step.md)
 - [A DeepSpeed engine could not skip an optimizer that was not saved](an-engine-could-not-skip-its-optimizer.md)
 - [A Transformers branch ended on its last weights, and called its parent's step the best](a-transformers-branch-ends-without-its-best.md)
+- [A Lightning hook that changed nothing failed each save](a-hook-that-changed-nothing-failed-each-save.md)
+- [Lightning's own helpers broke the state that a hook sees](lightning-s-own-helpers-broke-a-shown-state.md)
+- [A file that a hook made of the optimizers' states could not be loaded](a-hook-s-own-file-could-not-be-loaded.md)
+- [A hook that cleared an optimizer's state failed the save](a-cleared-state-failed-the-save.md)
 
 ### Master weights were left behind
 
@@ -912,6 +929,7 @@ With mixed precision the optimizer has the real weights, and its first step writ
 - [ZeRO's stage 3 dropped restored weights that had no optimizer](stage-3-drops-restored-weights.md)
 - [A Megatron load raises where `None` was saved and the state has a dict](megatron-load-trips-over-a-saved-none.md)
 - [Masters and moments did not follow a renamed weight](masters-and-moments-stayed-behind-a-renamed-weight.md)
+- [DeepSpeed could not swap a weight with its frozen average](deepspeed-could-not-swap-a-weight-with-its-average.md)
 
 ### Lightning names a checkpoint by its path
 

@@ -40,6 +40,7 @@ These are runs of `make faults` and its parts, and what a batch of fixes cost.
 - [The rule for held snapshots and the fixes beside it: their cost, their testers and the fault checks](the-rule-for-held-snapshots.md)
 - [The long checks on 68592f9c, and the runs that led to them](faults-on-68592f9c.md)
 - [The last checks, on the source of 3f5fb6ea](last-checks-on-3f5fb6ea.md)
+- [The fault checks while 0.3.0 was made](faults-on-0.3.0.md)
 
 ## Rare failures and flaky tests
 
