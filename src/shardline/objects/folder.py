@@ -152,7 +152,8 @@ class Folder:
     def _require_run(self, name: str) -> None:
         """A file must not make the folder of a run that is away anew, or the run could not be moved back."""
         run = name.partition("/")[0]
-        is_in_a_run = run in self._runs_seen and name.startswith((f"{layout.saves(run)}/", f"{layout.hosts(run)}/"))
+        is_a_card = name.startswith(f"{layout.hosts(run)}/")
+        is_in_a_run = is_a_card or (run in self._runs_seen and name.startswith(f"{layout.saves(run)}/"))
         if is_in_a_run and self._look(layout.records(run), os.stat) is None:
             text = f"The folder {self.address} no longer has run {run!r}. Check that it was not moved or deleted."
             raise StorageError(text, is_absent=True)

@@ -16,6 +16,8 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 PATIENCE_SECONDS = 30.0
+_ABSENT_SECONDS = 60.0
+"""Only this host may lack the folder. It must soon say so, since a restart's wait for such a host begins only then."""
 _PAUSE_SECONDS_MIN, _PAUSE_SECONDS_MAX = 0.05, 5.0
 _QUIET_SECONDS = 60.0
 
@@ -24,7 +26,7 @@ class Patient:
     """Repeats a call until `seconds` after its first failure. The pauses grow, and differ so that hosts spread out."""
 
     def __init__(self, objects: Objects, seconds: float = PATIENCE_SECONDS, awaits_folder: bool = False) -> None:
-        """With `awaits_folder`, a folder that is away counts as a passing failure too."""
+        """With `awaits_folder`, a folder that is away counts as a passing failure too, for a minute."""
         self.address = objects.address
         self._objects = objects
         self._seconds, self._awaits_folder = seconds, awaits_folder
@@ -75,9 +77,9 @@ class Patient:
             try:
                 return await call()
             except (UnavailableError, StorageError) as error:
-                if isinstance(error, StorageError) and not self._may_pass(error):
-                    raise
                 give_up = clock.now() + self._seconds if give_up is None else give_up
+                if isinstance(error, StorageError) and not self._may_pass(error, clock.now() - give_up + self._seconds):
+                    raise
                 if clock.now() >= give_up:
                     raise
                 if pause == _PAUSE_SECONDS_MAX and clock.now() >= self._quiet_until:
@@ -86,5 +88,7 @@ class Patient:
             await asyncio.sleep(pause * clock.random().uniform(0.5, 1))
             pause = min(2 * pause, _PAUSE_SECONDS_MAX)
 
-    def _may_pass(self, error: StorageError) -> bool:
-        return (self._awaits_folder and error.is_absent) or (error.is_full and clock.now() < self._awaits_room_until)
+    def _may_pass(self, error: StorageError, seconds_failed: float) -> bool:
+        if error.is_absent:
+            return self._awaits_folder and seconds_failed < _ABSENT_SECONDS
+        return error.is_full and clock.now() < self._awaits_room_until

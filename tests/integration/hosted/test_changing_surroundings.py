@@ -14,8 +14,10 @@ from history import isolation
 
 from integration.save.test_service_agent import until_it_has_the_host
 from shardline.errors import StorageError
+from shardline.hosting.cards import Card, addresses_left
 from shardline.objects import layout
 from shardline.objects.opening import make_store, open_objects
+from shardline.protocol.coordinator_api import LaunchId
 from shardline.runtime.tasks import run_on_new_loop
 from shardline.tiers.objects.tier import ObjectTier
 
@@ -86,3 +88,13 @@ def test_an_upload_waits_for_a_folder_that_is_away_and_makes_none_in_its_place(t
     store, name = tmp_path / "store", layout.segment("run", 1, 1)
     run_on_new_loop(main())
     assert Path(store, name).read_bytes() == b"bytes"
+
+
+def test_an_agent_s_card_does_not_make_the_folder_of_a_run_that_is_away(tmp_path):
+    async def leave():
+        await Card(objects := open_objects(str(tmp_path)), LaunchId("run", "launch")).leave("127.0.0.1:1")
+        return await addresses_left(objects, LaunchId("run", "launch"))
+
+    assert asyncio.run(leave()) == set() and not (tmp_path / "run").exists()
+    (tmp_path / layout.records("run")).mkdir(parents=True)
+    assert asyncio.run(leave()) == {"127.0.0.1:1"}
