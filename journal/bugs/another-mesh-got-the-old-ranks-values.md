@@ -12,6 +12,8 @@ One digest for each entry of the state was considered. It cannot judge a part of
 
 Lightning's loaders had the same mistake, since their states are a `PerRank`. A step now has the number of data-parallel ranks, and if that has changed they are treated as on another world size. An earlier release's step lacks that number.
 
+The rule then refused a subclass of torchtitan's loader after a change from tensor to pipeline parallelism, though the rank had kept its data-parallel rank. The name of the saved position says whose it is, so the manager now tells the restore that the rank's copy is its own. `tests/trainers/test_torchtitan_loader.py` caught that.
+
 **Test.** `tests/integration/torch/test_other_meshes.py` and `tests/trainers/test_lightning_meshes.py`.
 
 **Cost.** The marks are made again only if the boxes change. With 14,400 tensors, the adapter's part of a repeated save took 31 to 34 ms of CPU, against 32 to 35 before, in three alternating runs. A change from DDP to FSDP on the same world size now refuses values that differed, though the ranks may have kept their roles. `may_differ` or `PerRank` gives each its own. In an earlier release's checkpoint, boxes that the program gave as Shards cannot be judged.

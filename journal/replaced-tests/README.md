@@ -146,4 +146,4 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 - [Checks that had become weaker, and what took their place](restored-checks.md)
 - [Small changes of checks that came with fixes](small-changes-beside-fixes.md)
 - [Tests that went with fixes that were undone](tests-of-undone-fixes.md)
-- [Two cases that met new rules](two-cases-that-met-new-rules.md)
+- [Cases that met new rules](cases-that-met-new-rules.md)

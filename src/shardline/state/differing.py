@@ -23,9 +23,11 @@ class Reader(NamedTuple):
     may_differ: Container[str]
     aside: Container[str] = ()
     """The tensors that an adapter reads in other boxes than the rank holds, which so say nothing of its place."""
+    own: Container[str] = ()
+    """The values of which an adapter knows that the copy of the rank with this number is the right one."""
 
     def takes_any_copy(self, name: str) -> bool:
-        return any(each in self.may_differ for each in beginnings(name))
+        return any(each in self.may_differ or each in self.own for each in beginnings(name))
 
 
 def refuse_differing(problem: str, name: str) -> NoReturn:

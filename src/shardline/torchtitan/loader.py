@@ -92,12 +92,21 @@ class _KeyedLoader:
 
 def has_changed_places(loader: Any, pinned: Pinned) -> bool:
     """Whether the rank with this number saved another data-parallel rank's position, which an object would get back."""
+    names = _names_of_position(loader, pinned)
+    return bool(names) and pinned.saved(pinned.contents(), ()).leaves.isdisjoint(names)
+
+
+def has_kept_its_place(loader: Any, pinned: Pinned) -> bool:
+    """Whether the rank with this number saved this position, and so this loader, however the model is split now."""
+    names = _names_of_position(loader, pinned)
+    return bool(names) and (saved := pinned.saved(pinned.contents(), ())).is_own and not saved.leaves.isdisjoint(names)
+
+
+def _names_of_position(loader: Any, pinned: Pinned) -> list[str]:
     if not isinstance(loader, ParallelAwareDataloader):
-        return False
-    name = f"{DATALOADER}.dp_rank_{loader.dp_rank}"
-    contents = pinned.contents()
-    names = [name] if name in contents else contents.names_under(f"{name}.")
-    return bool(names) and pinned.saved(contents, ()).leaves.isdisjoint(names)
+        return []
+    name, contents = f"{DATALOADER}.dp_rank_{loader.dp_rank}", pinned.contents()
+    return [name] if name in contents else list(contents.names_under(f"{name}."))
 
 
 def with_keyed_loader(state: dict[str, Any]) -> dict[str, Any]:

@@ -26,6 +26,7 @@ from shardline.torch import Checkpointer
 from shardline.torchtitan.loader import (
     guard_unpickling,
     has_changed_places,
+    has_kept_its_place,
     make_position_exact,
     refuse_unloadable_states,
     with_keyed_loader,
@@ -237,6 +238,8 @@ class CheckpointManager(stock.CheckpointManager):
             assert pinned, "A step that is named is found, or `pin` raises."
             if is_by_name := has_changed_places(state.get(DATALOADER), pinned):
                 state[DATALOADER] = self.states[DATALOADER].state_dict()
+            elif has_kept_its_place(state.get(DATALOADER), pinned):
+                pinned.reader = pinned.reader._replace(own={DATALOADER})
             if (shares := TRAIN_STATE in state and self._token_shares()) and _TOKEN_SHARES in pinned.contents():
                 state[_TOKEN_SHARES] = np.zeros(1, np.int64)
             with pinned.filling():

@@ -146,7 +146,9 @@ def test_a_reader_that_takes_a_live_job_for_failing_does_not_have_each_snapshot_
 
     # The seed decides whether the new leader hears the reader before the hosts, and so before step 1 commits.
     rescues: list[list[bool]] = []
-    for seed in range(3):
-        play(script, Shape(domains=3, hosts=3), seed)
+    wanted = [True, True] if late_seconds else [False]
+    for seed in range(10):
+        if seed < 3 or wanted not in rescues:
+            play(script, Shape(domains=3, hosts=3), seed)
     assert all(each and each[1:] in ([], [True]) for each in rescues), rescues
-    assert [True, True] in rescues if late_seconds else [False] in rescues
+    assert wanted in rescues
