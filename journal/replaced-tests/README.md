@@ -56,6 +56,7 @@ When a fault test fails, we fix the system. A test changes only if it was wrong 
 - [A job that counts from zero begins the run again](counting-from-zero-begins-again.md)
 - [The checks of a recorded history](checks-of-a-recorded-history.md)
 - [Deletions wait for readers](deletions-wait-for-readers.md)
+- [A test of the warning that counted on a checkpoint's exact size](a-checkpoint-s-exact-size.md)
 
 ### The state and the adapters
 

@@ -1,6 +1,7 @@
 """A run's record outgrows a write of etcd, and then its own bound. The limits and the run are scaled down here."""
 
 import asyncio
+from functools import partial
 
 import pytest
 
@@ -49,16 +50,29 @@ def test_a_save_that_meets_the_limit_fails_with_the_remedy_and_ends_no_term(monk
     tell(script, Shape(domains=3))
 
 
+def count_commits_that_fit(monkeypatch: pytest.MonkeyPatch, record_bytes_max: int) -> int:
+    """The bound stays in force for the rest of the test."""
+    monkeypatch.setattr(leader, "RECORD_BYTES_MAX", record_bytes_max)
+    *committed, last = play(partial(save_until_one_fails, count=100), Shape(domains=3))
+    assert "too large for etcd" in last
+    return len(committed)
+
+
 def test_status_warns_long_before_that(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(leader, "RECORD_BYTES_MAX", REQUEST_BYTES_MAX)
+    half = count_commits_that_fit(monkeypatch, REQUEST_BYTES_MAX) // 2
 
     async def script(cluster: Cluster, history: History) -> None:
-        for count, codes in (2, []), (12, ["large_record"]), (2, ["large_record"]):
+        for count, codes in (2, []), (half - 2, ["large_record"]), (2, ["large_record"]):
             assert await save_until_one_fails(cluster, history, count) == ["committed"] * count
             await asyncio.sleep(1)
             assert [each.code for each in (await call(cluster, GetStatus(), Status)).warnings] == codes
 
     play(script, Shape(domains=3))
+
+
+def test_a_record_has_room_for_as_many_checkpoints_as_the_manual_says(monkeypatch: pytest.MonkeyPatch) -> None:
+    fewer, more = (count_commits_that_fit(monkeypatch, times * REQUEST_BYTES_MAX) for times in (1, 2))
+    assert (more - fewer) * pieces.RECORD_BYTES_MAX / REQUEST_BYTES_MAX >= 60_000
 
 
 def test_a_run_can_keep_a_year_of_commits(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -371,6 +371,7 @@ class Repair:
             except ShardlineError as error:
                 self._held_until[key] = clock.now() + _RETRY_SECONDS
                 if await self._was_only_catching_up(states):
+                    self._held_until.pop(key, None)  # the next round gives the job out again
                     continue
                 if self._failures_of(job):
                     retry_at = clock.now() + (clock.now() - began)
