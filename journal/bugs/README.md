@@ -405,6 +405,7 @@ A passing shortage became lost data, one bad file became a dead node, and a thro
 - [One bad sector killed the agent, and then each successor](a-bad-sector-kills-each-agent.md)
 - [A bucket that completes uploads slowly fails every save](a-slow-completion-fails-every-save.md)
 - [One failed renewal of a key fails a commit](one-failed-renewal-fails-a-save.md)
+- [A new disk's first rebuild waited five seconds](a-new-disk-s-first-rebuild-waited.md)
 
 ### No checksum covered the step between two checks
 
