@@ -12,7 +12,7 @@ One digest for each entry of the state was considered. It cannot judge a part of
 
 Lightning's loaders had the same mistake, since their states are a `PerRank`. A step now has the number of data-parallel ranks, and if that has changed they are treated as on another world size. An earlier release's step lacks that number.
 
-The rule then refused a subclass of torchtitan's loader after a change from tensor to pipeline parallelism, though the rank had kept its data-parallel rank. The name of the saved position says whose it is, so the manager now tells the restore that the rank's copy is its own. `tests/trainers/test_torchtitan_loader.py` caught that.
+The rule then refused a subclass of torchtitan's loader after a change from tensor to pipeline parallelism, though the rank had kept its data-parallel rank. The name of the saved position says whose it is, so the manager now tells the restore that the rank's copy is its own. `tests/trainers/test_torchtitan_loader.py` caught that. A second reader found that no rank can get a wrong position by this. But a subclass's value that depends on the tensor or pipeline rank comes from the rank's old role, as it did in 0.2.0, and no test has one that differs by rank.
 
 **Test.** `tests/integration/torch/test_other_meshes.py` and `tests/trainers/test_lightning_meshes.py`.
 

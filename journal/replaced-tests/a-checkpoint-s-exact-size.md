@@ -18,3 +18,5 @@ A launch's entry has grown too, by about 40 bytes. The manual says about 60,000 
 The test now counts how many commits fit. It expects the warning after half of them, which is earlier than before, and the rest is as it was.
 
 The old test also bounded a checkpoint's size, by accident. `test_a_record_has_room_for_as_many_checkpoints_as_the_manual_says` does so on purpose, by the manual's figure. That bound allows the 17 new bytes, and only about five more.
+
+A second reader accepted the change, and noted that no test holds the manual's figure for a run with a launch for each checkpoint.

@@ -19,3 +19,7 @@ These changed with [the history](../a-run-records-its-history.md).
 | The simulator's "sound", again | | What was committed after the step that a job has restored may be passed over too (seed 281), but not retired. Retention was changed, and spares both steps. | As above. |
 | `test_a_restore_does_not_fail_a_save_that_every_rank_has_made` | The restore returns `None` during the upload, and the save commits. | The restore waits and returns that step, and the save commits. | No. The old one pinned [the bug](../bugs/a-restore-passed-its-own-staged-save.md). |
 | `test_a_clock_that_jumps_at_every_commit_wears_no_hourly_step_away`, with two hours in turn | Steps 1, 4, 5 and 6 stay. | Steps 1, 5 and 6 stay. | No. Step 4 is of the same hour as step 6, and the manual keeps the last of each hour. The old step 1 stays as before. |
+| The stories' rewind | It passes the descendants of its target. | It passes all that was committed after its target. | No. The old one allowed [a loss](../bugs/a-rewind-left-a-mistaken-job-the-daily.md), and a new assertion demands the steps that take the place of those. |
+| The stories' copy of an old step back into a run | The step is promised as any other. | It is not promised, since retention has let it go once, and a late copy counts as the oldest. | Only by the deletion of that copy. The check runs after every act, so it hides no earlier deletion. |
+
+A second reader accepted these from the diffs, and found two excuses in `snapshot_checks.py` that are wider than the manual. `_is_left` excuses a snapshot of the same step after any restore, and `is_multiple` also holds for a `keep_every` of 1, which the random programs never draw. Both remain.
