@@ -19,4 +19,4 @@ The test now counts how many commits fit. It expects the warning after half of t
 
 The old test also bounded a checkpoint's size, by accident. `test_a_record_has_room_for_as_many_checkpoints_as_the_manual_says` does so on purpose, by the manual's figure. That bound allows the 17 new bytes, and only about five more.
 
-A second reader accepted the change, and noted that no test holds the manual's figure for a run with a launch for each checkpoint.
+A second reader accepted the change, and noted that no test holds the manual's figure for a run with a launch for each checkpoint. It is 15,000, and by the same method about 26,000 fit.
