@@ -1,5 +1,7 @@
 import gc
+import glob
 import os
+import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -34,6 +36,7 @@ if not Path("/dev/nvidiactl").exists():
     os.environ["TRITON_INTERPRET"] = "1"  # The kernel that hashes replicas then runs on the CPU.
 
 collect_ignore = ["trainers"]  # They run only when the folder is named, as `make test-trainers` does.
+PASSED_IN = pytest.StashKey[Path]()
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -57,6 +60,19 @@ def pytest_runtest_teardown() -> None:
     """A `dcp.load` leaves a launch while its process lives, which would restart the agent of a test's store."""
     if presence := sys.modules.get("shardline.torch.dcp.presence"):
         presence.leave_all()
+
+
+@pytest.hookimpl(wrapper=True, specname="pytest_runtest_makereport")
+def pytest_free_the_logs_of_etcd(item: pytest.Item, call: pytest.CallInfo) -> Iterator[None]:
+    """Each member reserves 128 MB for its log, which would add up to tens of GB. A test that fails keeps them."""
+    report = yield
+    if call.when == "call" and report.passed and "tmp_path" in item.funcargs:
+        item.stash[PASSED_IN] = item.funcargs["tmp_path"]
+    if call.when == "teardown" and (folder := item.stash.get(PASSED_IN, None)):
+        for pattern in "*/member/wal", "*/*/member/wal":
+            for logs in glob.glob(pattern, root_dir=folder):
+                shutil.rmtree(folder / logs, ignore_errors=True)
+    return report
 
 
 def pytest_collection_finish() -> None:
