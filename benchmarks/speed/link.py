@@ -13,6 +13,7 @@ import resource
 import socket
 import time
 from collections.abc import Awaitable
+from functools import partial
 
 import numpy as np
 import psutil
@@ -59,7 +60,8 @@ async def measure(address: str, server: psutil.Process, hosts: int, gib: float, 
         return asyncio.gather(*(client.call(address, Ping(), Done, silence_seconds=60) for client in clients))
 
     def fetches(count: int) -> Awaitable[object]:
-        calls = (clients[0].call(address, Piece(n), Done, into=pieces[n % PIECES].data) for n in range(count))
+        call = partial(clients[0].call, address, silence_seconds=60)  # The first calls wait for the server's start.
+        calls = (call(Piece(n), Done, into=pieces[n % PIECES].data) for n in range(count))
         return run_all(calls, streams)
 
     clients, pieces = [Client(job_token(TOKEN)) for _ in range(hosts)], np.ones((PIECES, PIECE_BYTES), np.uint8)
