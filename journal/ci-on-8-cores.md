@@ -18,7 +18,7 @@ Each test gets exactly one tier, and the Makefile selects only by tier. `tests/i
 | Option | Result |
 |---|---|
 | One test on real processes for every two cores, as before | They mostly wait, so they now run one for each core. |
-| The trainers and the simulator beside them | It kept all cores busy, but the load passed 120 and the memory 38 GiB. A benchmark's server then took more than 3 s to start, which failed its test. The benchmark now waits, and the two groups run in turn. That should take about 55 minutes, which is an estimate. |
+| The trainers and the simulator beside them | `.ci/run` took 42 minutes and kept all cores busy, but the load passed 120 and the memory 38 GiB. A benchmark's server then took more than 3 s to start, which failed its test. The benchmark now waits, and the two groups run in turn. That should take about 55 minutes, which is an estimate. |
 | Every test's temporary folder kept whole, as before | The disk filled. Each member of etcd reserves 128 MB for its log, and one run left 34 GB. A test that passes now frees those logs. pytest's own policy would give the next test the same path, by which stores are known. |
 | The simulator at idle priority, as before | **It failed.** The other tests left no core idle. In 20 minutes it ended 100 of 2,300 cases, and one that takes seconds ran into the limit of 600 s. It now has the usual priority in CI. In `test-large` there are idle cores, so there it keeps the low one. |
 | Quicker starts of the servers | A node's start takes 0.6 s of CPU, and a test's store has eight. NumPy has a quarter of that and nothing else over a ninth, so there was no cheap gain. Forking the servers from one process would test something that users do not run. |
